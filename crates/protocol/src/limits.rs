@@ -508,8 +508,10 @@ pub(crate) const STANDBY_TIME: Duration = ms(700);
 /// Addresses in one `Peers` or `Welcome`.
 pub const MAX_REFERRALS: usize = 8;
 pub(crate) const PROVIDER_REFERRALS: usize = 4;
-/// Untried addresses that a lite node keeps, and addresses that it won't dial again.
+/// Untried addresses that a lite node keeps, and addresses of expelled relays.
 pub(crate) const BOOK_SIZE: usize = 64;
+/// It dials none of the latter for this long.
+pub const SHUNNED_FOR: Duration = secs(600);
 /// Relays that a provider knows of.
 pub(crate) const DIRECTORY_SIZE: usize = 65_536;
 /// Relays whose reachability a provider checks at once.
@@ -594,7 +596,15 @@ pub(crate) const HOLDS_GAP: Duration = ms(250);
 
 /// The bytes a second that a node's line is taken to carry until it is measured, and at the least.
 pub(crate) const FIRST_LINE_RATE: u64 = 250_000;
-pub(crate) const LEAST_LINE_RATE: u64 = 8_000;
+pub(crate) const LEAST_LINE_RATE: u64 = 14_000;
+/// Below this rate, a node that lacks blocks seldom looks for more suppliers.
+pub(crate) const SLOW_LINE_RATE: u64 = 150_000;
+/// So many handshakes with relays in a row that each take longer than this point to such a line, for a while.
+pub(crate) const SLOW_HANDSHAKES: usize = 3;
+pub(crate) const SLOW_HANDSHAKE: Duration = secs(1);
+pub(crate) const SLOW_HANDSHAKES_COUNT_FOR: Duration = secs(10);
+/// On a quicker line, new blocks are raced as if it had room until they have taken this long.
+pub(crate) const NEW_BLOCK_TAKES: Duration = secs(2);
 /// A node keeps asked of all its peers together what its line carries in this time.
 pub(crate) const BUDGET_TIME: Duration = secs(4);
 /// The least bytes and time in a sample that raises the line's rate, and in one that lowers it.
@@ -608,6 +618,8 @@ pub(crate) const SLOW_SENDERS: usize = 2;
 pub(crate) const WITNESS_TIME: Duration = secs(4);
 /// A line that falls silent counts as full for at least the time of this many bytes.
 pub(crate) const FULL_LINE_BYTES: usize = 96_000;
+/// What a peer owes takes up no room once it has missed this many turns on the line.
+pub(crate) const TURNS_TO_FLOW: u32 = 2;
 /// A peer that keeps sending so many bytes a second is never given up, however quick the line is.
 pub(crate) const LEAST_PACE: u64 = 2_000;
 
@@ -624,7 +636,7 @@ pub(crate) const USUAL_SLICE_BYTES: usize = 8_000;
 pub(crate) const USUAL_BUNDLE_BYTES: usize = 100_000;
 /// The bytes a second that a peer is assumed to deliver until it has delivered something.
 pub(crate) const FIRST_RATE: u64 = 500_000;
-/// The bytes a second that a node's own line is assumed to carry until it has carried more.
+/// The bytes a second at which large questions leave while blocks are being asked for.
 pub(crate) const SLOWEST_LINE: u64 = 125_000;
 /// The least that is asked of a peer at once, however slow it seems.
 pub(crate) const LEAST_WINDOW_BYTES: usize = 32_000;
@@ -803,6 +815,9 @@ pub(crate) const LONGEST_LATE_BURST: Duration = ms(250);
 pub(crate) const PRIORITY_BURST: Duration = secs(8);
 /// A `Flushed` is asked for after this many bytes. Two outstanding ones pause the peer.
 pub(crate) const CONFIRM_BYTES: usize = 128_000;
+/// A long answer is cut so that its client gets about this many pieces a second, and is confirmed after each few.
+pub(crate) const PIECES_PER_SECOND: usize = 16;
+pub(crate) const PIECES_PER_CONFIRMATION: usize = 2;
 /// Bundles and parts of runs that one peer may have asked for and not yet got.
 pub(crate) const QUEUED_BUNDLES: usize = 32;
 /// The same for slices and outlines.

@@ -82,7 +82,7 @@ const PARTS: &[Part] = &[
     (|it| it.calls.deadline(), Machine::tend_calls),
     (|it| it.alarms.disputes.at(), |it| it.step(|at| &mut at.disputes, Machine::put_questions)),
     (|it| it.alarms.witnesses.at(), |it| it.step(|at| &mut at.witnesses, Machine::ask_witness)),
-    (|it| it.downloads.deadline(), |it| it.fetch(Scheduler::run)),
+    (|it| it.downloads.deadline(it.out.now, &it.out.budget), |it| it.fetch(Scheduler::run)),
     (
         |it| it.uploads.deadline(),
         |it| {
@@ -240,7 +240,7 @@ impl Machine {
         let gap = now.gap_since(self.out.time());
         (self.out.now, self.out.unix) = (self.out.now.max(now.elapsed), now.unix);
         self.out.lateness.on_input(self.out.now, matches!(input, Input::Woke | Input::Stalled));
-        self.out.budget.allow_for(self.out.lateness);
+        self.out.budget.on_input(self.out.now, self.out.lateness);
         if let Some(peer) = self.queries.concerned_by(&input) {
             return self.on_query_input(peer, input);
         }
@@ -331,6 +331,7 @@ impl Machine {
             self.annexes.frontier(&self.peers, &self.target, self.check.shown(), self.turns());
         (0..).zip(&mut frontier.annexes).for_each(|(id, it)| self.inquiry.describe(id, it));
         frontier.monitors_root = self.inquiry.root;
+        frontier.full_line_time = self.out.budget.full_time(self.out.now);
         frontier
     }
 

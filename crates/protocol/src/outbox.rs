@@ -34,14 +34,19 @@ pub(crate) struct Outbox {
 
 /// A second of elapsed time, and a count for the one before it and for itself.
 #[derive(Default)]
-struct Recent(u64, [u64; 2]);
+pub(crate) struct Recent(u64, [u64; 2]);
 
 impl Recent {
-    fn add(&mut self, now: Duration, count: u64) {
+    pub fn add(&mut self, now: Duration, count: u64) {
         if self.0 != now.as_secs() {
             *self = Self(now.as_secs(), [self.last_second(now), 0]);
         }
         self.1[1] += count;
+    }
+
+    /// The higher count, of this second so far and of the last.
+    pub fn most(&self, now: Duration) -> u64 {
+        self.last_second(now).max(if self.0 == now.as_secs() { self.1[1] } else { 0 })
     }
 
     fn last_second(&self, now: Duration) -> u64 {

@@ -36,6 +36,7 @@ impl Machine {
         } else {
             self.tend_reach();
         }
+        self.dialler.book.forgive(self.out.now);
         self.dialler.gate.follow_work(self.target.work());
         self.serve_dialler();
         self.check.on_questions_held(self.out.now, self.dialler.held_questions());
@@ -71,6 +72,8 @@ impl Machine {
                     is_starved: self.is_starved(),
                     history,
                     is_checking: self.downloads.is_checking(),
+                    line_full_until: self.line_full_until(),
+                    is_line_slow: self.out.budget.is_slow(self.out.now),
                 }),
             };
             let (peers, roster, target) = (&self.peers, &self.check.roster, &self.target);
@@ -80,6 +83,7 @@ impl Machine {
             let view = View {
                 now,
                 lateness,
+                handshake_time: self.out.budget.handshake_time(),
                 turns,
                 peers,
                 sendings: &self.sendings,
@@ -313,6 +317,9 @@ impl Machine {
         if self.monitor.is_some() && peer.is_source() {
             return self.on_monitors_source_connected(id);
         }
+        if peer.kind == Kind::Relay && peer.errand != Errand::Probe {
+            self.out.budget.on_handshake(self.out.now, self.out.now - peer.since);
+        }
         let Some(mut hello) = peer.hello.take() else {
             peer.phase = Phase::Member;
             return self.enlist(id);
@@ -428,9 +435,9 @@ impl Machine {
             let holds = self.downloads.supplier(id).and_then(|supplier| supplier.holds);
             holds.is_some_and(|(_, to)| to.height >= height)
         };
-        // An overloaded node may just not have read them yet.
+        // An overloaded node may just not have read them yet, and a full line not have carried them.
         let mute = self.peers.take_mute(now, holds);
-        if !self.out.lateness.is_overloaded() {
+        if !self.out.lateness.is_overloaded() && !self.out.budget.is_full(now) {
             mute.into_iter().for_each(|id| self.expel(id));
         }
     }
@@ -459,7 +466,7 @@ impl Machine {
         let Some(peer) = self.peers.get(&id) else { return };
         self.stats.peers_expelled += 1;
         if let Some(address) = peer.address.filter(|_| peer.kind == Kind::Relay) {
-            self.dialler.book.shun(address);
+            self.dialler.book.shun(self.out.now, address);
         }
         self.close(id);
     }

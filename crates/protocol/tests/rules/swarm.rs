@@ -2,6 +2,7 @@
 
 mod advance;
 mod catching_up;
+mod ladder;
 mod lines;
 mod overload;
 mod runs;

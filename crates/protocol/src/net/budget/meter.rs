@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use crate::PeerId;
 use crate::limits::{
-    FIRST_LINE_RATE, LEAST_LINE_RATE, MESSAGES_PER_SAMPLE, QUICK_SAMPLE, SLOW_SAMPLE, SLOW_SENDERS,
-    WITNESS_TIME,
+    FIRST_LINE_RATE, LEAST_LINE_RATE, MESSAGES_PER_SAMPLE, PART_BYTES, QUICK_SAMPLE, SLOW_SAMPLE,
+    SLOW_SENDERS, WITNESS_TIME,
 };
 
 /// Bytes, and the time for which the node waited for them.
@@ -66,12 +66,20 @@ impl Meter {
         self.longest_message
     }
 
+    /// It changes nothing if a peer that is still there has shown a rate.
+    pub fn assume_slow(&mut self) {
+        if self.witnesses.is_empty() {
+            self.rate = LEAST_LINE_RATE;
+        }
+    }
+
     pub fn forget(&mut self, peer: PeerId) {
         self.witnesses.remove(&peer);
     }
 
     pub fn on_delivery(&mut self, peer: PeerId, bytes: usize) {
-        self.longest_message = (self.longest_message - self.longest_message / 16).max(bytes);
+        let faded = self.longest_message - self.longest_message / 16;
+        self.longest_message = faded.max(bytes.min(PART_BYTES));
         for sample in [&mut self.quick, &mut self.slow] {
             if !sample.senders.contains(&peer) {
                 sample.senders.push(peer);
@@ -118,7 +126,7 @@ impl Meter {
     fn lower(&mut self, rate: u64, pressed: &[PeerId]) {
         let (sample, best) = (std::mem::take(&mut self.slow), std::mem::take(&mut self.best));
         let senders = sample.senders.iter().filter(|peer| pressed.contains(peer));
-        if senders.count() < SLOW_SENDERS || rate < LEAST_LINE_RATE / 2 {
+        if senders.count() < SLOW_SENDERS || rate < LEAST_LINE_RATE / 4 {
             return;
         }
         let rate = rate.max(best).max(LEAST_LINE_RATE);

@@ -4,11 +4,10 @@
 //! [owes](Budget::owe) it, and reports what [comes](Budget::on_delivery). It turns to another peer
 //! when one is [late](Budget::late_at), and gives up on one that [fails](Budget::fails_at).
 //!
-//! What a late peer owes does not count, so peers that withhold or trickle can't sit on the budget.
+//! What a peer owes counts only while it flows or others fill the line, so peers that withhold or trickle can't sit on the budget.
 //! `journal/downlink-budget.md` has the reasons and the figures.
 
-#![allow(dead_code)]
-
+mod handshakes;
 mod meter;
 #[cfg(test)]
 mod tests;
@@ -16,11 +15,13 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::handshakes::Handshakes;
 use self::meter::Meter;
 use crate::PeerId;
 use crate::limits::{
-    BUDGET_TIME, DELIVERY_TIMEOUT, FULL_LINE_BYTES, HEDGE_AFTER, LEAST_PACE, LEAST_WINDOW_BYTES,
-    OVERLOADED_PATIENCE, TRICKLE_FACTOR, TURNS_PER_DIAL,
+    BUDGET_TIME, DELIVERY_TIMEOUT, FULL_LINE_BYTES, HEDGE_AFTER, LEAST_PACE, LEAST_PART_BYTES,
+    LEAST_WINDOW_BYTES, OVERLOADED_PATIENCE, SLOW_LINE_RATE, TRICKLE_FACTOR, TURNS_PER_DIAL,
+    TURNS_TO_FLOW,
 };
 use crate::timing::Lateness;
 
@@ -40,7 +41,8 @@ struct Account {
     bytes: usize,
     /// When the first reply could have come. It has owed something ever since.
     since: Duration,
-    /// How far its deliveries have kept up with a trickle of its fair share, and with the least pace.
+    /// How far its deliveries have kept up with half of its fair share, with a trickle, and with the least pace.
+    flowing_until: Duration,
     paid_until: Duration,
     useful_until: Duration,
 }
@@ -50,8 +52,13 @@ pub(crate) struct Budget {
     accounts: BTreeMap<(PeerId, Class), Account>,
     meter: Meter,
     full_until: Duration,
+    /// The same for four fifths of the rate. It runs out sooner.
+    brimming_until: Duration,
+    /// The time of the last delivery, and for how long the line had been full by then.
+    filled: (Duration, Duration),
     history_held_until: Duration,
     lateness: Lateness,
+    handshakes: Handshakes,
 }
 
 impl Budget {
@@ -73,12 +80,35 @@ impl Budget {
         now < self.full_until
     }
 
+    /// How long a handshake takes, while all of them are slow. Otherwise it is zero.
+    pub fn handshake_time(&self) -> Duration {
+        self.handshakes.time()
+    }
+
+    /// Whether the line is so slow that a few handshakes would fill it, and has lately been full.
+    pub fn is_slow(&self, now: Duration) -> bool {
+        let is_busy = now < self.full_until + DELIVERY_TIMEOUT || !self.handshake_time().is_zero();
+        self.rate() < SLOW_LINE_RATE && is_busy
+    }
+
+    /// For how long the line has been full, in all.
+    pub fn full_time(&self, now: Duration) -> Duration {
+        let (at, so_far) = self.filled;
+        so_far + now.min(self.full_until).saturating_sub(at)
+    }
+
+    /// How long the next message of any peer may take, while all that owe something share the line.
+    pub fn turn(&self) -> Duration {
+        let message = self.meter.longest_message().max(LEAST_PART_BYTES);
+        self.time_for((message * self.accounts.len()).min(FULL_LINE_BYTES))
+    }
+
     /// How many more bytes this class may ask for. Any room at all admits one request, however long.
     pub fn room(&self, now: Duration, class: Class) -> usize {
         let mut owed = [0; 3];
         for ((_, class), account) in &self.accounts {
             owed[*class as usize] +=
-                if now < self.lateness_of(account) { account.bytes } else { 0 };
+                if now < self.counts_until(account) { account.bytes } else { 0 };
         }
         let whole = (self.rate() as f64 * BUDGET_TIME.as_secs_f64()) as usize;
         let [new_blocks, history, calls] = owed;
@@ -96,7 +126,7 @@ impl Budget {
         if self.room(now, class) > 0 {
             return now;
         }
-        let times = self.accounts.values().map(|account| self.lateness_of(account));
+        let times = self.accounts.values().map(|account| self.counts_until(account));
         times.chain([self.history_held_until]).filter(|at| *at > now).min().unwrap_or(Duration::MAX)
     }
 
@@ -105,27 +135,29 @@ impl Budget {
         if bytes == 0 {
             self.accounts.remove(&(peer, class));
         } else {
-            let new = Account { bytes, since: due, paid_until: due, useful_until: due };
+            let new = Account {
+                bytes,
+                since: due,
+                flowing_until: due,
+                paid_until: due,
+                useful_until: due,
+            };
             self.accounts.entry((peer, class)).or_insert(new).bytes = bytes;
         }
     }
 
-    /// Bytes have come that answer a request, even one that was withdrawn. They count as the peer's progress, but
-    /// only [`Budget::owe`] changes what it owes.
+    /// Bytes have come that answer a request, and count as the peer's progress. Only [`Budget::owe`] changes what it owes.
     pub fn on_delivery(&mut self, now: Duration, peer: PeerId, class: Class, bytes: usize) {
         self.meter.on_delivery(peer, bytes);
-        // The messages of flows that share a line tend to end together, and after a loss several do.
-        let burst =
-            (self.meter.longest_message() * self.accounts.len().max(3)).max(FULL_LINE_BYTES);
-        let filled = self.full_until.max(now) + self.time_for(2 * bytes);
-        self.full_until = filled.min(now + self.time_for(burst));
-
-        let pace = self.trickle();
-        if let Some(Account { paid_until, useful_until, .. }) =
-            self.accounts.get_mut(&(peer, class))
-        {
-            *paid_until = now.min(*paid_until + time_at(pace, bytes));
-            *useful_until = now.min(*useful_until + time_at(pace.min(LEAST_PACE), bytes));
+        self.fill(now, bytes);
+        let (share, trickle) = (self.share(), self.trickle());
+        let Some(account) = self.accounts.get_mut(&(peer, class)) else { return };
+        for (until, pace) in [
+            (&mut account.flowing_until, share / 2),
+            (&mut account.paid_until, trickle),
+            (&mut account.useful_until, trickle.min(LEAST_PACE)),
+        ] {
+            *until = now.min(*until + time_at(pace, bytes));
         }
     }
 
@@ -134,6 +166,17 @@ impl Budget {
     pub fn hold_history(&mut self, now: Duration, bytes: usize) {
         let until = self.history_held_until.max(now) + self.time_for(3 * bytes);
         self.history_held_until = until.min(now + BUDGET_TIME);
+    }
+
+    /// Bytes have come that answer a request which was withdrawn.
+    pub fn fill(&mut self, now: Duration, bytes: usize) {
+        self.filled = (now, self.full_time(now));
+        // The messages of flows that share a line tend to end together, and after a loss several do.
+        let burst = self.meter.longest_message() * self.accounts.len().max(3);
+        let filled = self.full_until.max(now) + self.time_for(2 * bytes);
+        self.full_until = filled.min(now + self.time_for(burst.max(FULL_LINE_BYTES)));
+        let filled = self.brimming_until.max(now) + self.time_for(bytes * 5 / 4);
+        self.brimming_until = filled.min(now + self.time_for(burst));
     }
 
     /// When the peer will be late, if no more comes: the line has room and the peer sends little or nothing, or
@@ -151,7 +194,18 @@ impl Budget {
     }
 
     fn lateness_of(&self, account: &Account) -> Duration {
-        self.overdue_from(account.paid_until) + self.lateness.stretch(HEDGE_AFTER, TURNS_PER_DIAL)
+        self.overdue_from(account.paid_until).max(account.paid_until + self.turn())
+            + self.patience()
+    }
+
+    /// What a peer owes takes up room only while it flows, or may be waiting behind what does.
+    fn counts_until(&self, account: &Account) -> Duration {
+        let flows_until = account.flowing_until + self.turn() * TURNS_TO_FLOW;
+        flows_until.max(self.brimming_until) + self.patience()
+    }
+
+    fn patience(&self) -> Duration {
+        self.lateness.stretch(HEDGE_AFTER, TURNS_PER_DIAL).max(self.handshake_time())
     }
 
     /// A full line excuses a peer until even a trickle would have brought a window of bytes.
@@ -160,9 +214,14 @@ impl Budget {
         self.full_until.clamp(paid_until, paid_until + time_at(self.trickle(), window))
     }
 
-    /// The bytes a second that are far below one peer's fair share.
+    /// One peer's fair share of the line, in bytes a second.
+    fn share(&self) -> u64 {
+        self.rate() / self.accounts.len().max(1) as u64
+    }
+
+    /// What is far below that.
     pub fn trickle(&self) -> u64 {
-        self.rate() / self.accounts.len().max(1) as u64 / u64::from(TRICKLE_FACTOR)
+        self.share() / u64::from(TRICKLE_FACTOR)
     }
 
     /// Whether any peer owes anything. Arrivals say nothing about the line otherwise.
@@ -176,9 +235,18 @@ impl Budget {
         self.meter.on_arrival(now, bytes, debtors);
     }
 
-    /// Replies wait unread on a node that is short of processor time.
-    pub fn allow_for(&mut self, lateness: Lateness) {
+    /// Comes before every input. Replies wait unread on a node that is short of processor time.
+    pub fn on_input(&mut self, now: Duration, lateness: Lateness) {
         self.lateness = lateness;
+        self.handshakes.expire(now);
+    }
+
+    /// A dial to a relay has succeeded after this time.
+    pub fn on_handshake(&mut self, now: Duration, took: Duration) {
+        self.handshakes.add(now, took);
+        if !self.handshake_time().is_zero() {
+            self.meter.assume_slow();
+        }
     }
 
     pub fn on_closed(&mut self, peer: PeerId) {
@@ -188,7 +256,7 @@ impl Budget {
 
     /// The node is on another line.
     pub fn start_over(&mut self) {
-        self.meter = Meter::default();
+        (self.meter, self.handshakes) = Default::default();
     }
 }
 

@@ -63,6 +63,17 @@ fn the_rate_follows_a_line_that_slows_down_and_recovers() {
 }
 
 #[test]
+fn slow_handshakes_point_to_a_slow_line_unless_a_peer_has_shown_it_to_be_quick() {
+    for (mut node, is_slow) in [(Node::default(), true), (Node::on_line(1_000_000), false)] {
+        for seconds in [2, 2, 0, 2, 3, 4] {
+            assert!(!node.budget.is_slow(node.now));
+            node.budget.on_handshake(node.now, Duration::from_secs(seconds));
+        }
+        assert_eq!(node.budget.is_slow(node.now), is_slow);
+    }
+}
+
+#[test]
 fn new_blocks_go_before_the_rest() {
     let mut node = Node::on_line(16_000);
     node.budget.owe(PeerId(0), Class::NewBlocks, BUNDLE, node.now);
@@ -73,8 +84,8 @@ fn new_blocks_go_before_the_rest() {
 fn peers_that_withhold_do_not_sit_on_the_budget() {
     let mut node = Node::default();
     node.ask(0..8, 10 * BUNDLE);
-    assert_eq!(node.budget.room_at(node.now, Class::History), HEDGE_AFTER);
-    node.now = HEDGE_AFTER;
+    node.now = node.budget.room_at(node.now, Class::History);
+    assert!((HEDGE_AFTER..Duration::from_secs(1)).contains(&node.now));
     assert_eq!((node.rooms(), node.late().len()), ([true; 3], 8));
     assert_eq!(node.budget.fails_at(PeerId(0), Class::History), DELIVERY_TIMEOUT);
 }

@@ -3,11 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use crate::limits::{BOOK_SIZE, MAX_REFERRALS, RELAYS_PER_GROUP};
+use crate::limits::{BOOK_SIZE, MAX_REFERRALS, RELAYS_PER_GROUP, SHUNNED_FOR};
 use crate::net::address::{may_dial, public_group};
 use crate::net::peer::{Errand, Peer};
 use crate::net::peers::Peers;
@@ -18,7 +19,8 @@ pub(crate) struct AddressBook {
     untried: Vec<SocketAddr>,
     /// Dialable relays that have admitted this node, oldest first. They outlast sleeps and restarts.
     known: Vec<SocketAddr>,
-    shunned: VecDeque<SocketAddr>,
+    /// Each until some time, soonest first.
+    shunned: VecDeque<(SocketAddr, Duration)>,
 }
 
 impl AddressBook {
@@ -56,10 +58,10 @@ impl AddressBook {
         may_dial(address, self.private_addresses)
     }
 
-    /// Whether this relay is a peer already, or was expelled.
+    /// Whether this relay is a peer already, or was lately expelled.
     pub fn avoids(&self, peers: &Peers, address: SocketAddr) -> bool {
         let linked = |peer: &Peer| peer.is_member() || peer.errand == Errand::Join;
-        self.shunned.contains(&address)
+        self.shunned.iter().any(|(other, _)| *other == address)
             || peers.values().any(|peer| peer.address == Some(address) && linked(peer))
     }
 
@@ -85,12 +87,16 @@ impl AddressBook {
         }
     }
 
-    pub fn shun(&mut self, address: SocketAddr) {
+    pub fn shun(&mut self, now: Duration, address: SocketAddr) {
         if self.shunned.len() == BOOK_SIZE {
             self.shunned.pop_front();
         }
-        self.shunned.push_back(address);
+        self.shunned.push_back((address, now + SHUNNED_FOR));
         self.known.retain(|other| *other != address);
+    }
+
+    pub fn forgive(&mut self, now: Duration) {
+        self.shunned.drain(..self.shunned.partition_point(|(_, until)| *until <= now));
     }
 
     /// Takes an address at random, from the network groups that the node has dialled least.

@@ -15,7 +15,7 @@ use super::rescue::has_only_tcp;
 use super::{Action, AddressBook, Needs, Plan, View};
 use crate::limits::{
     EXTRA_TCP_SUPPLIERS, HOLDER_DIAL_BURST, HOLDER_DIAL_INTERVAL, HOLDER_REVIEW, MAX_HOLDERS,
-    MAX_PROVIDERS, REINFORCE_EVERY, SLOW_DIAL, TURNS_PER_DIAL, WANTED_HOLDERS,
+    MAX_PROVIDERS, REINFORCE_EVERY, SLOW_DIAL, WANTED_HOLDERS,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::timing::{Allowance, Backoff};
@@ -139,7 +139,7 @@ impl Search {
         if held >= wanted {
             return;
         }
-        let slow = view.lateness.stretch(SLOW_DIAL, TURNS_PER_DIAL);
+        let slow = view.slow_dial();
         let is_ours = |peer: &Peer| match peer.errand {
             Errand::Lookup(asked) => is_same_search(&asked, &need),
             _ => peer.address.is_some_and(|address| self.dialled.contains(&address)),

@@ -12,7 +12,6 @@ use rand::seq::SliceRandom;
 use super::{Action, AddressBook, Plan, View};
 use crate::limits::{
     INTRODUCTION_BURST, INTRODUCTION_INTERVAL, LONGEST_SEARCH, PUNCHED_RELAYS, RELAYS_PER_SPONSOR,
-    SLOW_DIAL, TURNS_PER_DIAL,
 };
 use crate::net::address::public_group;
 use crate::net::peer::{Kind, Peer};
@@ -92,7 +91,7 @@ impl Introductions {
         if view.reach != Reach::Punched || self.does_udp_fail {
             return 0;
         }
-        let slow = view.lateness.stretch(SLOW_DIAL, TURNS_PER_DIAL);
+        let slow = view.slow_dial();
         let mut is_prompt = |since| !plan.alarm.reached(now, since + slow);
         // The sponsors of the punched relays that the node has or may yet get.
         let (mut sponsors, mut expected, mut asked) =

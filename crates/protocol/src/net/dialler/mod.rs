@@ -42,7 +42,7 @@ use super::peers::Peers;
 use super::sendings::{Purpose, Sendings, Way};
 use crate::check::roster::Roster;
 use crate::check::watch::Watch;
-use crate::limits::{FIRST_RETRY, HOST_KEPT_FOR, NEEDY_BELOW, SLOW_DIAL};
+use crate::limits::{FIRST_RETRY, HOST_KEPT_FOR, NEEDY_BELOW, SLOW_DIAL, TURNS_PER_DIAL};
 use crate::outbox::Outbox;
 use crate::timing::{Alarm, Backoff, Lateness};
 use crate::{Claim, CloseReason, Contact, PeerId, ProviderId, Reach, Target};
@@ -51,6 +51,7 @@ use crate::{Claim, CloseReason, Contact, PeerId, ProviderId, Reach, Target};
 pub(crate) struct View<'a> {
     pub now: Duration,
     pub lateness: Lateness,
+    pub handshake_time: Duration,
     pub turns: Turns,
     pub peers: &'a Peers,
     pub sendings: &'a Sendings,
@@ -86,6 +87,8 @@ pub(crate) struct Progress {
     pub history: [Option<Need>; 2],
     /// Bytes are waiting for its own processor, which is no fault of its peers.
     pub is_checking: bool,
+    pub line_full_until: Duration,
+    pub is_line_slow: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -121,6 +124,11 @@ struct Plan<'a> {
 }
 
 impl View<'_> {
+    /// After this time a dial no longer holds a place. Where all are slow, more of them would be slower still.
+    fn slow_dial(&self) -> Duration {
+        self.lateness.stretch(SLOW_DIAL, TURNS_PER_DIAL).max(2 * self.handshake_time)
+    }
+
     /// Providers stay connected to each other.
     fn asks_by_datagram(&self) -> bool {
         self.sendings.has_udp && matches!(self.needs, Needs::Lite(_))

@@ -8,7 +8,7 @@ use super::providers::ProviderVisits;
 use super::{Action, AddressBook, Plan, Progress, View};
 use crate::limits::{
     JOIN_BURST, JOIN_INTERVAL, KEPT_PROVIDERS, LONGEST_SEARCH, NEEDY_BELOW, NEEDY_JOIN_BURST,
-    NEEDY_JOIN_INTERVAL, PUNCHED_JOIN_COST, PUNCHED_RELAYS, SLOW_DIAL, TURNS_PER_DIAL,
+    NEEDY_JOIN_INTERVAL, PUNCHED_JOIN_COST, PUNCHED_RELAYS, SLOW_DIAL,
 };
 use crate::net::peer::{Errand, Kind, Peer};
 use crate::net::peers::Peers;
@@ -59,7 +59,7 @@ impl RelaySearch {
         if relays >= wanted {
             return self.backoff.succeeded();
         }
-        let slow = view.lateness.stretch(SLOW_DIAL, TURNS_PER_DIAL);
+        let slow = view.slow_dial();
         let joining = peers.chosen().filter(|(_, it)| it.is_joining_relay() && !it.is_greeted());
         let prompt = joining.filter(|(_, it)| !plan.alarm.reached(now, it.since + slow)).count();
         if relays + prompt + introductions >= wanted || !plan.is_empty() {

@@ -11,7 +11,7 @@ use super::{Action, AddressBook, Plan, Progress, View};
 use crate::Target;
 use crate::limits::{
     EXTRA_SUPPLIERS, EXTRA_TCP_SUPPLIERS, LONGEST_NEW, LONGEST_RETRY, MAX_REFERRALS, NEW_FOR,
-    REINFORCE_EVERY, RESCUE_AFTER, SLOW_DIAL, TURNS_PER_BLOCK, TURNS_PER_DIAL,
+    REINFORCE_EVERY, RESCUE_AFTER, SLOW_DIAL, TURNS_PER_BLOCK,
 };
 use crate::net::peer::{Errand, Peer};
 use crate::timing::{Backoff, jitter};
@@ -72,7 +72,12 @@ impl Rescue {
     ) {
         // In a storm the older relays are all busy, while those that came since stand idle. A node
         // that is far behind tries its spare addresses, and then keeps asking a provider for more.
-        let most = if has_only_tcp(view) { EXTRA_TCP_SUPPLIERS } else { EXTRA_SUPPLIERS };
+        let most = match progress.is_line_slow {
+            // The line is full, or else all its suppliers are slow. One more host now and then shows which.
+            true => 1,
+            false if has_only_tcp(view) => EXTRA_TCP_SUPPLIERS,
+            false => EXTRA_SUPPLIERS,
+        };
         let earned = || view.downloads.flows_earned().min(most);
         // Few of those would have old history, whose holders have a search of their own.
         if !progress.is_far_behind || progress.history[0].is_some() {
@@ -82,11 +87,12 @@ impl Rescue {
         {
             if self.reinforcements.attempts == 0 {
                 self.candidates.extend(book.take_newest(EXTRA_SUPPLIERS));
-                self.candidates.extend(book.spares().take(most - EXTRA_SUPPLIERS));
+                self.candidates.extend(book.spares().take(most.saturating_sub(EXTRA_SUPPLIERS)));
             } else if has_room_for_supplier(view, earned()) {
                 providers.visit_some(view, plan, 1, Errand::Fetch);
             }
-            self.reinforcements.attempt(view.now, plan.rng, REINFORCE_EVERY);
+            let gap = if progress.is_line_slow { LONGEST_RETRY } else { REINFORCE_EVERY };
+            self.reinforcements.attempt(view.now, plan.rng, gap);
             plan.alarm.set(self.reinforcements.next);
         }
         while plan.is_empty()
@@ -120,14 +126,14 @@ impl Rescue {
             return Duration::MAX;
         }
         plan.actions.extend(unasked().map(|(id, _)| Action::AskForPeers(*id)));
-        ask_at + view.lateness.stretch(SLOW_DIAL, TURNS_PER_DIAL)
+        ask_at + view.slow_dial()
     }
 
     /// Turns to providers when the node has no peers, or none that supplies what it waits for.
     fn rescue(
         &mut self,
         view: &View,
-        Progress { stuck_since, relays, is_starved, .. }: Progress,
+        Progress { stuck_since, relays, is_starved, line_full_until, is_line_slow, .. }: Progress,
         plan: &mut Plan,
         providers: &mut ProviderVisits,
     ) {
@@ -148,7 +154,10 @@ impl Rescue {
             // A node that is short of processor time gains little from a quicker source.
             let due = since
                 + view.lateness.stretch(patience, TURNS_PER_BLOCK).min(LONGEST_NEW + self.delay);
-            (due.min(self.deserted_at(view, plan, since)), LONGEST_RETRY)
+            // No rescue would get a block through a full line sooner, unless a liar is what fills it.
+            let is_held = view.downloads.starved_since().is_some() && !is_starved;
+            let free_at = if is_held { line_full_until } else { Duration::ZERO };
+            (due.min(self.deserted_at(view, plan, since)).max(free_at), LONGEST_RETRY)
         } else {
             if has_supplier {
                 self.rescues.succeeded();
@@ -161,6 +170,7 @@ impl Rescue {
         // Most providers may be withholding, so each try asks twice as many, as far as the fleet's size allows.
         let count = match stuck_since {
             None => 1,
+            Some(_) if is_line_slow => 1,
             Some(_) if view.turns.are_taken() => 1 + usize::from(is_starved),
             Some(_) => 1 << self.rescues.attempts.min(6),
         };
@@ -173,6 +183,9 @@ impl Rescue {
         let ends = |since| [NEW_FOR, LONGEST_NEW].map(|ration| since + ration + self.delay);
         let unrationed = stuck_since.into_iter().flat_map(ends).find(|at| *at > now);
         self.rescues.next = self.rescues.next.min(unrationed.unwrap_or(Duration::MAX));
+        if is_line_slow && stuck_since.is_some() {
+            self.rescues.next = now + jitter(plan.rng, LONGEST_RETRY);
+        }
         plan.alarm.set(self.rescues.next);
         providers.visit_some(view, plan, count, Errand::Rescue);
     }

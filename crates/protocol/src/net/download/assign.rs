@@ -6,7 +6,8 @@
 //!
 //! A peer's forecast grows with its queue, its slowness and its silence. So the rule covers peers
 //! that vanish, withhold, trickle or are overloaded. It does not fire when all peers are slow alike,
-//! as they are in a storm or behind a full line.
+//! as they are in a storm. Nothing is asked beyond the budget for the downlink, and while the line is full the
+//! rule fires only against a peer that the budget finds late.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -23,6 +24,7 @@ use crate::limits::{
     LEAST_GAIN, OPEN_PIECES, PART_BYTES, READ_BYTES_PER_TURN, TRICKLE_FACTOR, TURNS_PER_REPLY,
     UNPROVEN_FACTOR,
 };
+use crate::net::budget::Class;
 use crate::outbox::Outbox;
 use crate::{Form, Message, PeerId};
 
@@ -68,7 +70,8 @@ impl Request {
 
 impl Scheduler {
     /// Counts what each supplier owes, in the order in which it will serve it.
-    pub(super) fn forecast(&mut self, now: Duration) {
+    pub(super) fn forecast(&mut self, out: &mut Outbox) {
+        let now = out.now;
         self.suppliers.values_mut().for_each(|supplier| supplier.backlog = Backlog::default());
         let mut from = 0;
         for last in self.runs.keys().copied().chain([u32::MAX]).collect::<Vec<_>>() {
@@ -76,6 +79,7 @@ impl Scheduler {
             self.forecast_run(now, last);
             from = last;
         }
+        self.open_accounts(out);
     }
 
     fn forecast_blocks(&mut self, now: Duration, heights: Range<u32>) {
@@ -99,8 +103,12 @@ impl Scheduler {
     }
 
     pub(super) fn peers_with_room(&self, out: &mut Outbox) -> Vec<PeerId> {
-        let mut peers: Vec<PeerId> =
-            self.suppliers.iter().filter(|(_, it)| it.room() > 0).map(|(id, _)| *id).collect();
+        let mut peers: Vec<PeerId> = self
+            .suppliers
+            .iter()
+            .filter(|(_, it)| it.room_within(self.room) > 0)
+            .map(|(id, _)| *id)
+            .collect();
         peers.shuffle(&mut out.rng);
         peers
     }
@@ -133,8 +141,8 @@ impl Scheduler {
         let urgent_to = asked_runs.map_or(urgent_to, |(last, _)| {
             last.saturating_sub(self.runs_ahead().div_ceil(3) * RUN_BLOCKS).max(urgent_to)
         });
-        let is_idle = self.alarm.reached(out.now, self.downlink.full_until);
-        for race_to in [urgent_to].into_iter().chain(is_idle.then_some(u32::MAX)) {
+        let may_race = self.class() == Class::NewBlocks || !out.budget.is_full(out.now);
+        for race_to in [urgent_to].into_iter().chain(may_race.then_some(u32::MAX)) {
             for &height in &heights {
                 if peers.is_empty() {
                     return;
@@ -144,7 +152,7 @@ impl Scheduler {
                     false => self.assign_block(out, height, &peers, height <= race_to),
                 };
                 if has_asked {
-                    peers.retain(|id| self.suppliers[id].room() > 0);
+                    peers.retain(|id| self.suppliers[id].room_within(self.room) > 0);
                 }
             }
         }
@@ -158,6 +166,7 @@ impl Scheduler {
         peers: &[PeerId],
         may_race: bool,
     ) -> bool {
+        let is_line_measured = self.is_line_measured(out);
         let Some(wanted) = self.wanted.get_mut(&height) else { return false };
         let missing = wanted.missing() - if may_race { Pieces::NONE } else { wanted.asked() };
         if missing.is_empty() {
@@ -171,7 +180,7 @@ impl Scheduler {
         let (to_beat, own_queue) = if copies > 0 {
             let owed: usize = self.suppliers.values().map(|it| it.backlog.bytes).sum();
             let others = owed.saturating_sub(copies * self.bundle_bytes);
-            (self.bundle_bytes, self.downlink.time_for(others))
+            (self.bundle_bytes, out.budget.time_for(others))
         } else {
             (bytes, Duration::ZERO)
         };
@@ -197,13 +206,19 @@ impl Scheduler {
             .collect();
         offers.sort_by_key(|(time, ..)| *time);
         for (time, id, offered) in offers {
-            let Some(supplier) = self.suppliers.get_mut(&id) else { continue };
-            let (coming, slack) = coming(&wanted.requests, id, time.max(own_queue) * 2 + margin);
+            let time = time.max(own_queue) * 2 + margin;
+            let is_excused = |it: &Request| {
+                (it.pieces.bundle || is_line_measured) && it.is_excused(&self.suppliers)
+            };
+            let (coming, slack) = coming(&wanted.requests, is_excused, id, time);
+            let supplier = self.suppliers.get_mut(&id).filter(|it| it.room_within(self.room) > 0);
+            let Some(supplier) = supplier else { continue };
             let mut pieces = offered - if may_race { coming } else { coming | wanted.asked() };
             if may_race && pieces != offered && slack < Duration::MAX {
                 self.alarm.set(now + slack + LEAST_GAIN / 10);
             }
-            let room = supplier.room().div_ceil(bytes).min(OPEN_PIECES - supplier.backlog.pieces);
+            let room = supplier.room_within(self.room).div_ceil(bytes);
+            let room = room.min(OPEN_PIECES - supplier.backlog.pieces);
             // A random choice makes neighbours hold different slices, which they can then swap.
             if pieces.slices.len() > room {
                 pieces.slices =
@@ -217,6 +232,8 @@ impl Scheduler {
                 if !pieces.is_empty() {
                     out.send(id, message(wanted, pieces, form, waited_ms(now, self.behind_since)));
                     wanted.requests.push(Request::pulled(now, (id, supplier), pieces, form, bytes));
+                    let taken = bytes * (pieces - Pieces::OUTLINE).len();
+                    self.room = self.room.map(|room| room.saturating_sub(taken));
                 }
             }
         }
@@ -225,10 +242,11 @@ impl Scheduler {
 }
 
 /// What a second copy of so many bytes must be forecast to save. Replies wait unread on a node that is
-/// short of processor time, and a second copy would only add to its work.
+/// short of processor time, and a second copy would only add to its work. On a slow line they wait for each other.
 pub(super) fn race_margin(out: &Outbox, bytes: usize) -> Duration {
     let turns = TURNS_PER_REPLY + (bytes.min(PART_BYTES) / READ_BYTES_PER_TURN) as u32;
-    out.lateness.stretch(LEAST_GAIN, turns)
+    let turn = if out.budget.is_slow(out.now) { out.budget.turn() } else { Duration::ZERO };
+    out.lateness.stretch(LEAST_GAIN, turns).max(turn)
 }
 
 fn message(wanted: &Wanted, pieces: Pieces, form: Form, waited_ms: u32) -> Message {

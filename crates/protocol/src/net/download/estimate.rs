@@ -1,11 +1,8 @@
-//! Estimates of how soon each peer delivers, and of what this node's own line carries.
+//! Estimates of how soon each peer delivers.
 
 use std::time::Duration;
 
-use crate::limits::{
-    FIRST_RATE, HEDGE_AFTER, LEAST_WINDOW_BYTES, MESSAGES_PER_SAMPLE, SLOWEST_LINE,
-    USUAL_SLICE_BYTES,
-};
+use crate::limits::{FIRST_RATE, HEDGE_AFTER, LEAST_WINDOW_BYTES, USUAL_SLICE_BYTES};
 
 /// Recent bytes over the time that they took. Each sample leaves three quarters of the past.
 ///
@@ -89,57 +86,5 @@ impl Estimate {
             true => 1,
             false => self.rate.bytes_in(self.round_trip * 2).clamp(LEAST_WINDOW_BYTES, most),
         }
-    }
-}
-
-/// The highest rate at which bundles have come from all peers together, during this catch-up.
-///
-/// A second copy would wait in the node's own line behind all that it has asked for. This says for
-/// how long, so that a node whose line is full does not take that for a fault of its peers.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Downlink {
-    bytes_per_second: u64,
-    /// The sample that is being taken. It is long enough to even out bursts.
-    bytes: u64,
-    busy: Duration,
-    delivered_at: Duration,
-    longest_message: usize,
-    /// The line counts as full until then, when the next part would be well overdue.
-    pub full_until: Duration,
-}
-
-impl Downlink {
-    pub fn on_delivery(&mut self, now: Duration, due: Duration, bytes: usize) {
-        self.busy += now.saturating_sub(due.max(self.delivered_at));
-        (self.bytes, self.delivered_at) = (self.bytes + bytes as u64, now);
-        self.longest_message = self.longest_message.max(bytes);
-        // Messages count only once they are whole, so a few long ones that end together look like a quick line.
-        let is_even = self.bytes >= bytes as u64 * MESSAGES_PER_SAMPLE[0] as u64;
-        if self.busy >= HEDGE_AFTER && (is_even || self.bytes_per_second == 0) {
-            let rate = self.bytes * 1_000 / self.busy.as_millis() as u64;
-            self.bytes_per_second = self.bytes_per_second.max(rate);
-            (self.bytes, self.busy) = (0, Duration::ZERO);
-        }
-        self.full_until = now + self.time_for(self.longest_message) * 3;
-    }
-
-    pub fn time_for(self, bytes: usize) -> Duration {
-        Duration::from_millis(bytes as u64 * 1_000 / self.bytes_per_second.max(SLOWEST_LINE))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn long_messages_that_end_together_do_not_pass_for_a_quick_line() {
-        // Ten flows share 1 MB/s, so their messages end within half a second in every 1.6 s.
-        let mut downlink = Downlink::default();
-        for message in 0..100 {
-            let now = Duration::from_millis(message / 10 * 1_600 + 1_150 + message % 10 * 50);
-            downlink.on_delivery(now, Duration::ZERO, 160_000);
-        }
-        assert!((900_000..1_500_000).contains(&downlink.bytes_per_second), "{downlink:?}");
     }
 }

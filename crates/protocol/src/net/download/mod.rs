@@ -10,6 +10,7 @@ mod flows;
 mod forms;
 mod pieces;
 mod receive;
+mod room;
 mod run_parts;
 mod runs;
 mod stripes;
@@ -22,17 +23,17 @@ use std::time::Duration;
 
 use kestrel_chain::{BlockId, Chain};
 
-use self::estimate::Downlink;
 use self::pieces::Pieces;
 pub(crate) use self::stripes::{News, Portion, Share};
 pub(crate) use self::supplier::Supplier;
 use self::wanted::Wanted;
 use self::wanted_run::WantedRun;
 use crate::limits::{
-    AHEAD_BLOCKS, AHEAD_BYTES, DELIVERY_TIMEOUT, FAR_BEHIND_BLOCKS, FRESH_BLOCKS, GLOSSARY_PARTS,
-    MAX_STRIKES, OVERLOADED_PATIENCE, POOL_BLOCKS, POOL_TIME, RUN_PARTS, USUAL_BUNDLE_BYTES,
+    AHEAD_BLOCKS, AHEAD_BYTES, FAR_BEHIND_BLOCKS, FRESH_BLOCKS, GLOSSARY_PARTS, MAX_STRIKES,
+    OVERLOADED_PATIENCE, POOL_BLOCKS, POOL_TIME, RUN_PARTS, USUAL_BUNDLE_BYTES,
     USUAL_RUN_PART_BYTES,
 };
+use crate::net::budget::Budget;
 use crate::outbox::Outbox;
 use crate::sync::replay::Replay;
 use crate::sync::tree::{Tree, blocks_after};
@@ -91,7 +92,8 @@ pub(crate) struct Scheduler {
     bundle_bytes: usize,
     run_bytes: usize,
     part_bytes: usize,
-    downlink: Downlink,
+    /// What the budget still allowed when the scheduler last ran. It is `None` while nothing is wanted.
+    room: Option<usize>,
     /// Since when the ledger has lacked blocks of the target.
     behind_since: Option<Duration>,
     /// The most that it has lacked at once since then.
@@ -271,8 +273,11 @@ impl Scheduler {
     }
 
     /// When to call [`Scheduler::run`], if no input comes first.
-    pub fn deadline(&self) -> Duration {
-        self.alarm.at()
+    pub fn deadline(&self, now: Duration, budget: &Budget) -> Duration {
+        match self.is_short_of_room() {
+            true => self.alarm.at().min(budget.room_at(now, self.class())),
+            false => self.alarm.at(),
+        }
     }
 
     pub fn run(&mut self, view: &View, out: &mut Outbox) {
@@ -294,27 +299,27 @@ impl Scheduler {
             // What is under way for the log would only be in the way of the ledger's blocks.
             self.stocking.iter_mut().for_each(|row| row.cancel(&mut self.suppliers, out));
             self.choose_forms(view, out, fork);
-            self.forecast(now);
+            self.forecast(out);
             self.open_flows(now);
-            self.choose_run_forms(view, now);
+            self.choose_run_forms(view, out);
             self.assign(out, fork);
         } else {
-            self.downlink = Downlink::default();
             self.suppliers.values_mut().for_each(|supplier| supplier.was_prompt = None);
-            let Some(height) = self.stocking.as_ref().map(|row| row.last.height) else { return };
-            self.forecast(now);
-            let peers = self.peers_with_room(out);
-            self.assign_run(out, height, &peers, false);
+            match self.stocking.as_ref().map(|row| row.last.height) {
+                Some(height) => {
+                    self.forecast(out);
+                    let peers = self.peers_with_room(out);
+                    self.assign_run(out, height, &peers, false);
+                }
+                None => return self.leave_budget(out),
+            }
         }
+        self.settle_accounts(out);
         let patience = if out.lateness.is_overloaded() { OVERLOADED_PATIENCE } else { 1 };
         // Slowness is no lie, so a provider is not blamed for it.
         for (&id, supplier) in &self.suppliers {
-            let Supplier { backlog, estimate, strikes, .. } = supplier.as_ref();
-            let timeout = backlog
-                .due
-                .map(|due| due.max(estimate.delivered_at) + DELIVERY_TIMEOUT * patience.into());
-            if strikes.0 >= MAX_STRIKES * patience
-                || timeout.is_some_and(|at| self.alarm.reached(now, at))
+            if supplier.strikes.0 >= MAX_STRIKES * patience
+                || self.alarm.reached(now, out.budget.fails_at(id, self.class()))
             {
                 self.events.push_back(DownloadEvent::Useless(id));
             }

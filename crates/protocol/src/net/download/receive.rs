@@ -19,12 +19,12 @@ impl Scheduler {
     /// Books `bytes` of a piece, and returns its block's row. The request ends with the last part.
     fn book(
         &mut self,
-        out: &Outbox,
+        out: &mut Outbox,
         (from, block, piece): (PeerId, BlockId, Piece),
         bytes: usize,
         is_last: bool,
     ) -> Option<&mut Wanted> {
-        let (now, pieces) = (out.now, Pieces::from(piece));
+        let pieces = Pieces::from(piece);
         let place = self.row(block).and_then(|wanted| {
             wanted.requests.iter().position(|it| {
                 let is_other_form = matches!(piece, Piece::Slice(_, form) if form != it.form);
@@ -32,12 +32,12 @@ impl Scheduler {
             })
         });
         let Some(place) = place else {
-            self.on_stray(from);
+            self.on_stray(out, from, bytes);
             return None;
         };
         let request = &self.wanted.get(&block.height)?.requests[place];
         self.book_delivery(
-            now,
+            out,
             from,
             (request.pulled_at, request.due),
             bytes,
@@ -55,16 +55,23 @@ impl Scheduler {
     /// Updates the estimates with bytes that answer a request that was pulled and due at these times.
     pub(super) fn book_delivery(
         &mut self,
-        now: Duration,
+        out: &mut Outbox,
         from: PeerId,
         (pulled_at, due): (Option<Duration>, Option<Duration>),
         bytes: usize,
         is_history: bool,
     ) {
+        let (now, class) = (out.now, self.class());
         let Some(supplier) = self.suppliers.get_mut(&from) else { return };
+        match supplier.kind {
+            // A full node's bytes cross no line, so its account only times its silence.
+            Kind::Source => out.budget.owe(from, class, 0, now),
+            _ => out.budget.on_delivery(now, from, class, bytes),
+        }
         if let Some(due) = due.filter(|_| is_history) {
             supplier.on_history(bytes, now.saturating_sub(due));
         }
+        supplier.answered_to = pulled_at.unwrap_or(supplier.answered_to);
         let Supplier { estimate, strikes, .. } = supplier.as_mut();
         if let Some(at) = pulled_at {
             estimate.round_trip = estimate.round_trip.min(now - at);
@@ -72,16 +79,14 @@ impl Scheduler {
         if let Some(due) = due {
             let time = now.saturating_sub(due.max(estimate.delivered_at));
             estimate.rate.sample(bytes, time);
-            if is_history {
-                self.downlink.on_delivery(now, due, bytes);
-            }
         }
         estimate.on_delivery(now, bytes);
         strikes.0 = 0;
     }
 
     /// A reply that was never asked for expels its sender.
-    pub(super) fn on_stray(&mut self, from: PeerId) {
+    pub(super) fn on_stray(&mut self, out: &mut Outbox, from: PeerId, bytes: usize) {
+        out.budget.fill(out.now, bytes);
         if !self.suppliers.get_mut(&from).is_some_and(|supplier| supplier.excuse_stray()) {
             self.events.push_back(DownloadEvent::Useless(from));
         }
@@ -90,6 +95,7 @@ impl Scheduler {
     /// Takes the item's chunks so far from the supplier, with this one at their end, if it follows them.
     pub(super) fn join_chunk(
         &mut self,
+        out: &mut Outbox,
         from: PeerId,
         item: HistoryItem,
         (chunk, of): (u8, u8),
@@ -100,7 +106,7 @@ impl Scheduler {
         let mut chunks = begun.filter(|_| chunk > 0).map_or(Vec::new(), |(_, chunks)| chunks);
         // It may be the rest of an item that was cancelled, and has been asked for again since.
         if usize::from(chunk) != chunks.len() {
-            self.on_stray(from);
+            self.on_stray(out, from, bytes.len());
             return None;
         }
         chunks.push(bytes);
@@ -135,7 +141,7 @@ impl Scheduler {
         bytes: Bytes,
     ) {
         let (item, size) = (HistoryItem::Bundle(block), bytes.len());
-        let Some(parts) = self.join_chunk(from, item, place, bytes) else { return };
+        let Some(parts) = self.join_chunk(out, from, item, place, bytes) else { return };
         let is_last = place.0 + 1 == place.1;
         if self.book(out, (from, block, Piece::Bundle), size, is_last).is_some()
             && let Some(parts) = self.finish_or_keep(from, item, place, parts)

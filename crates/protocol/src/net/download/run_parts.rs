@@ -62,7 +62,7 @@ impl Scheduler {
         let (now, run, is_stocked) = (out.now, row.id(proven), row.lacking.is_empty());
         let bytes = row.attempt(proven).editions.part_bytes().unwrap_or(0).max(self.part_bytes);
         let owed: usize = self.suppliers.values().map(|it| it.backlog.bytes).sum();
-        let own_queue = self.downlink.time_for(owed.saturating_sub(bytes));
+        let own_queue = out.budget.time_for(owed.saturating_sub(bytes));
         let margin = race_margin(out, bytes);
 
         let mut offers: Vec<_> = (peers.iter().map(|id| (*id, &self.suppliers[id])))
@@ -75,23 +75,29 @@ impl Scheduler {
         let attempt = row.attempt_mut(proven);
         let before = attempt.requests.len();
         for (time, id) in offers {
-            let Some(supplier) = self.suppliers.get_mut(&id) else { continue };
             let edition = attempt.editions.of(id);
             let rivals = attempt.requests.iter().filter(|it| attempt.editions.of(it.to) == edition);
             let missing = attempt.editions.missing(edition);
             let (coming, slack) = match may_race {
-                true => coming(rivals, id, time.max(own_queue) * 2 + margin),
+                true => coming(
+                    rivals,
+                    |it| it.is_excused(&self.suppliers),
+                    id,
+                    time.max(own_queue) * 2 + margin,
+                ),
                 false => (rivals.fold(Pieces::NONE, |all, it| all | it.pieces), Duration::MAX),
             };
             if slack < Duration::MAX {
                 self.alarm.set(now + slack + LEAST_GAIN / 10);
             }
-            let room = match is_stocked {
+            let Some(supplier) = self.suppliers.get_mut(&id) else { continue };
+            let room = supplier.room_within(self.room).div_ceil(bytes).min(match is_stocked {
                 true => usize::from(attempt.requests.len() < STOCKING_PARTS),
-                false => supplier.room().div_ceil(bytes).min(OPEN_PIECES - supplier.backlog.pieces),
-            };
+                false => OPEN_PIECES - supplier.backlog.pieces,
+            });
             let parts: SliceSet = (missing - coming.slices).iter().take(room).collect();
             if !parts.is_empty() {
+                self.room = self.room.map(|room| room.saturating_sub(bytes * parts.len()));
                 let since = self.behind_since.filter(|_| supplier.is_punched || !has_choice);
                 out.send(id, Message::GetRun { run, parts, waited_ms: waited_ms(now, since) });
                 attempt.requests.push(Request::pulled(
@@ -120,9 +126,9 @@ impl Scheduler {
             let request = row.attempt(run.proven).requests.iter().find(|it| is_asked(it))?;
             Some((request.pulled_at, request.due))
         });
-        let Some(times) = request else { return self.on_stray(from) };
-        let Some(chunks) = self.join_chunk(from, item, place, bytes) else { return };
-        self.book_delivery(out.now, from, times, size, true);
+        let Some(times) = request else { return self.on_stray(out, from, size) };
+        let Some(chunks) = self.join_chunk(out, from, item, place, bytes) else { return };
+        self.book_delivery(out, from, times, size, true);
         let Some(chunks) = self.finish_or_keep(from, item, place, chunks) else { return };
         let Some(&edition) = chunks[0].first_chunk() else {
             return self.events.push_back(DownloadEvent::Lied(from, run.last));

@@ -210,22 +210,29 @@ impl Scheduler {
 
     /// Favours, for each span, the form that its suppliers together would deliver soonest. The others
     /// must promise to be twice as quick as a proven run, because the node's own line may be the limit.
-    pub(super) fn choose_run_forms(&mut self, view: &View, now: Duration) {
+    pub(super) fn choose_run_forms(&mut self, view: &View, out: &Outbox) {
+        let now = out.now;
         if self.runs.is_empty() {
             return;
         }
         // A processor that cannot keep up with the proofs is given bundles as well.
-        let plain_takes = self.downlink.time_for(self.bundle_bytes * RUN_BLOCKS as usize);
+        let plain_takes = out.budget.time_for(self.bundle_bytes * RUN_BLOCKS as usize);
         let is_overdue =
             |check: Check| self.alarm.reached(now, check.since + HEDGE_AFTER + plain_takes);
         let is_checking_slowly = self.runs.values().filter_map(|row| row.check).any(is_overdue);
 
         let takes_proofs_to = self.takes_proofs_to(view);
         let usable = self.suppliers.values().filter(|it| !it.is_on_standby());
-        let each = |it: &Supplier| 1.0 / it.time_to_deliver(now, PART_BYTES).as_secs_f64();
+        // Any peer that is not late could fill a line that is too slow for all of them, so the shortest form wins there.
+        let is_slow = out.budget.is_slow(now);
+        let line = if is_slow { out.budget.rate() as f64 / PART_BYTES as f64 } else { f64::MAX };
+        let each = |it: &Supplier| match is_slow && !it.estimate.has_failed() && !it.is_late {
+            true => line,
+            false => 1.0 / it.time_to_deliver(now, PART_BYTES).as_secs_f64(),
+        };
         let paces = Vec::from_iter(usable.map(|it| (it.as_ref(), each(it))));
         let pace = |serves: &dyn Fn(&Supplier) -> bool| -> f64 {
-            paces.iter().filter(|(it, _)| serves(it)).map(|(_, pace)| pace).sum()
+            paces.iter().filter(|(it, _)| serves(it)).map(|(_, pace)| pace).sum::<f64>().min(line)
         };
         for row in self.runs.values_mut() {
             if row.is_early && row.has_come() {

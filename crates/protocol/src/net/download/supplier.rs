@@ -46,6 +46,11 @@ pub(crate) struct Supplier {
     pub(super) was_prompt: Option<bool>,
     pub(super) estimate: Estimate,
     pub(super) backlog: Backlog,
+    pub(super) is_late: bool,
+    /// The node's line is full and this peer is not late, so what it owes is asked of no other...
+    pub(super) is_excused: bool,
+    /// ...unless it has since answered a request that was sent later, at this time.
+    pub(super) answered_to: Duration,
     /// The chunks so far of the one item of history that it is sending.
     pub(super) partial: Option<(HistoryItem, Vec<Bytes>)>,
     /// Replies to cancelled requests that may still be on their way.

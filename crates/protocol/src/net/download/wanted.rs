@@ -60,6 +60,11 @@ impl Request {
         let (pulled_at, due, starts_in, each) = Default::default();
         Self { to, pieces, form, pulled_at, due, starts_in, each }
     }
+
+    pub fn is_excused(&self, suppliers: &Suppliers) -> bool {
+        let is_in_turn = |it: &Supplier| self.pulled_at.is_none_or(|at| at >= it.answered_to);
+        suppliers.get(&self.to).is_some_and(|it| it.is_excused && is_in_turn(it))
+    }
 }
 
 impl Wanted {
@@ -158,6 +163,7 @@ impl Wanted {
 /// value says how much longer that stays true if nothing comes.
 pub(super) fn coming<'a>(
     requests: impl IntoIterator<Item = &'a Request>,
+    is_excused: impl Fn(&Request) -> bool,
     peer: PeerId,
     time: Duration,
 ) -> (Pieces, Duration) {
@@ -166,7 +172,7 @@ pub(super) fn coming<'a>(
         let mut timely = request.pieces;
         if request.to == peer {
             outlines += OUTLINE_COPIES * usize::from(timely.outline);
-        } else if request.due.is_some() {
+        } else if request.due.is_some() && !is_excused(request) {
             let Some(left) = time.checked_sub(request.starts_in + request.each) else {
                 continue;
             };

@@ -238,8 +238,7 @@ impl Uploader {
             }
             return self.send_reply(cx, id, item.refusal());
         };
-        let chunk_bytes =
-            cx.out.uplink.part_bytes(cx.out.lateness).max(bytes.len().div_ceil(MAX_PARTS));
+        let chunk_bytes = client.intake.piece_bytes(cx.out).max(bytes.len().div_ceil(MAX_PARTS));
         let count = bytes.len().div_ceil(chunk_bytes) as u8;
         for (place, chunk) in (0..count).zip(bytes.chunks(chunk_bytes)) {
             parts.push_back((item, item.chunk((place, count), bytes.slice_ref(chunk))));
@@ -284,7 +283,7 @@ impl Uploader {
             self.history.free_at = self.history.free_at.max(out.now) + out.time_for_history(bytes);
         }
         out.uplink.on_history_sent(out.now, out.lateness, bytes);
-        self.transmit(out, id, part, bytes);
+        self.transmit_piece(out, id, part, bytes);
         true
     }
 }

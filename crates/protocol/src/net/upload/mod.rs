@@ -6,6 +6,7 @@
 
 mod announce;
 mod history;
+mod intake;
 mod lanes;
 mod payback;
 mod pushes;
@@ -21,6 +22,7 @@ use kestrel_chain::{BlockId, Chain};
 
 use self::announce::Announcer;
 use self::history::{ClientHistory, History};
+use self::intake::Intake;
 use self::lanes::{LANES, Lane, PRIORITY_LANES, Turns};
 use self::payback::Payback;
 use self::pushes::Pushes;
@@ -100,6 +102,7 @@ struct Client {
     replies_drained_at: Duration,
     /// In kilobytes.
     urgent_allowance: Allowance,
+    intake: Intake,
     unconfirmed_bytes: usize,
     confirmations: u32,
     /// The announcer's version when it was last told of slices.
@@ -180,10 +183,20 @@ impl Uploader {
         }
     }
 
+    /// Sends one piece of a long answer.
+    fn transmit_piece(&mut self, out: &mut Outbox, id: PeerId, message: Message, bytes: usize) {
+        let client = self.clients.entry(id);
+        if client.unconfirmed_bytes + bytes >= client.intake.confirm_bytes(out) {
+            client.unconfirmed_bytes = CONFIRM_BYTES;
+        }
+        self.transmit(out, id, message, bytes);
+    }
+
     fn transmit(&mut self, out: &mut Outbox, id: PeerId, message: Message, bytes: usize) {
         self.last_sent_bytes = bytes;
         self.charge_if_overloaded(out, id, bytes);
         let client = self.clients.entry(id);
+        client.intake.on_sent(out, bytes);
         client.unconfirmed_bytes += bytes;
         let confirm = client.unconfirmed_bytes >= CONFIRM_BYTES;
         if confirm {

@@ -269,6 +269,8 @@ fn editions_that_are_never_completed_cannot_fill_memory() {
         (0..LIARS).map(|it| Bytes::from(vec![it; limits::MAX_RUN_PART_BYTES])).collect();
     let mut copies = Vec::new();
     for _ in 0..usize::from(LIARS) * (RUN_PARTS - 1) {
+        // The budget grows only with a rate, which takes time to measure.
+        node.wait(10);
         let Some(at) = node.owed.iter().position(|it| usize::from(it.2) < RUN_PARTS - 1) else {
             break;
         };
