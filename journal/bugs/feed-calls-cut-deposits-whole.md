@@ -1,6 +1,6 @@
 # feed-calls-cut-deposits-whole: liars that are most of the roster cut the feed, the metrics and the exports
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard`
 - **Found by:** a model that tested 0.7.0
 
@@ -8,6 +8,4 @@ Two of three providers left a block's deposits out of their tables, and the hone
 
 **Cause.** Each of them went by a height that passed any provider that had lapsed.
 
-**Fixed in part.** They all go by the [last sure block](../last-sure-block.md) now, which needs most of the roster. So liars that are half of the roster or fewer cut nothing, however many providers are down.
-
-**What remains.** The case that was found has a lying majority, and still fails. It ends when no lapse counts, which is the second step in that entry.
+**Fix.** They all go by the [last sure block](../last-sure-block.md), for which no lapse counts. Its first step needed only most of the roster, and left this case, which has a lying majority.

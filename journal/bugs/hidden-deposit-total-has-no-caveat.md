@@ -1,6 +1,6 @@
 # hidden-deposit-total-has-no-caveat: `kestrel balance` gives a liar's total with no warning
 
-- **State:** open
+- **State:** fixed
 - **Test:** `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard`
 - **Found by:** a model that followed leads
 
@@ -8,9 +8,9 @@ One provider hid a deposit while the other two were down. After 45 s, `kestrel b
 
 **Cause.** Only the JSON had `unheard_providers`.
 
-**Fixed in part.** The command and the page call such a total unsure, and say why. The page also puts a badge beside the figure. `src/trade/balance.rs::a_total_is_called_unsure_while_a_provider_is_unheard` and `tests/page/odd-replies.js` cover that.
+**Fix.** [No lapse makes a block sure](../last-sure-block.md). The rest of this entry is the argument that held that fix back.
 
-**What remains.** The total is still given, and can be wrong. That is the first limit of promise 1, and it includes the blocks before the genesis. It also holds if the only honest provider is stuck, and takes over 45 s for an answer or four minutes in all.
+**At first** the command and the page only called such a total unsure. It could still be wrong, which was the first limit of promise 1.
 
 **The argument against a fix.** Take two worlds. In one, a provider is dead, the others are honest, and a block pays the wallet nothing. In the other, the honest provider is cut off, and the others leave a payment out of that block's filter.
 Only the whole block tells them apart. The manual promises a total after 45 s in the first world, so the node gives it in the second too, unless it reads every block while any provider is away.
@@ -62,5 +62,5 @@ Monitors could narrow the limit for nodes that ask them, since a block that a li
 
 ## Since the last sure block
 
-The argument above assumed that a total is owed after 45 s. The newer figure now has [a name of its own](../last-sure-block.md), so it is not. A lapse counts only if most of the roster have vouched, and the first test of this bug passes.
-The expected failure now has two liars of three. It ends with that entry's second step.
+The argument above assumed that a total is owed after 45 s. The newer figure now has [a name of its own](../last-sure-block.md), so it is not. At first a lapse still counted if most of the roster had vouched.
+The second step took that away too. **No lapse counts now,** and the monitors' root stands in for a provider that is away. So the first limit of promise 1 is gone, and no total is called unsure.

@@ -92,7 +92,7 @@ fn describe(balance: &Balance) -> String {
     let waiting = waiting_line(&balance.waiting_for);
     let unheard = match coin.unheard_providers {
         1.. if coin.total.is_some() => format!(
-            "\nThis total is unsure. The wallet could not search that far with {} of the providers{}, and the others may be hiding a payment or a spend.",
+            "\nThe monitors or the release vouch for this total in the place of {} of the providers{}.",
             coin.unheard_providers,
             if balance.unheard.is_empty() {
                 String::new()
@@ -164,9 +164,9 @@ mod tests {
     }
 
     #[test]
-    fn a_total_is_called_unsure_while_a_provider_is_unheard() {
+    fn a_total_says_who_vouches_for_it_while_a_provider_is_unheard() {
         assert_eq!(
-            [0, 2].map(|unheard| described(unheard, Some(9)).contains("unsure")),
+            [0, 2].map(|unheard| described(unheard, Some(9)).contains("in the place of 2")),
             [false, true]
         );
     }

@@ -50,7 +50,7 @@ pub use machine::Machine;
 pub use message::*;
 pub use monitor::{
     Findings, IndexFaults, MonitorId, MonitorMessage, Observation, Observations, Outage,
-    OutageReport, SignedReport, Symptom,
+    OutageReport, SignedReport, SignedRoot, Symptom,
 };
 pub use net::address::is_public;
 pub use net::annexes::{Annexed, Frontier, HeldRoot};

@@ -290,6 +290,10 @@ pub const MAX_ROOT_LEAD: u32 = 10_000_000;
 pub(crate) const INQUIRY_PAUSES: (Duration, Duration) = (secs(12), secs(120));
 /// A node that relies on their word against a root asks again after the first time, and forgets it after the second.
 pub const INQUIRY_RENEWAL: Duration = secs(240);
+/// How long two monitors' root waits for the third's.
+pub const LAST_MONITOR_WAIT: Duration = secs(3);
+/// The roots that a node keeps of each monitor.
+pub const KEPT_MONITORS_ROOTS: usize = 4;
 pub const UNPROVED_FOR: Duration = secs(600);
 /// Blocks for which a false dissent is remembered, and for which a first bar lasts. Each further bar doubles it.
 pub const CLEAN_RECORD_BLOCKS: u32 = 1_000;

@@ -13,7 +13,7 @@ use crate::limits::{
     MESSAGE_EFFORT, MESSAGE_INTERVAL, METERED_FEEDS, METERED_RELAYS, OUTBOUND_RELAYS, PING_COST,
     PROFILE_COST, RECALL_AFTER,
 };
-use crate::monitor::{Comeback, Inquiry, Monitor, Queries};
+use crate::monitor::{Comeback, Inquiry, Monitor, Queries, Roots};
 use crate::net::admission::Members;
 use crate::net::annexes::{Annexes, Frontier};
 use crate::net::balance::Balancer;
@@ -143,6 +143,7 @@ pub struct Machine {
     pub(crate) asked_about: AskedAbout,
     pub(crate) annexes: Annexes,
     pub(crate) inquiry: Inquiry,
+    pub(crate) monitors_roots: Roots,
     pub(crate) downloads: Scheduler,
     pub(crate) uploads: Uploader,
     pub(crate) stocker: Stocker,
@@ -222,6 +223,7 @@ impl Machine {
             asked_about: AskedAbout::default(),
             annexes: Annexes::new(rules.roster.len()),
             inquiry: Inquiry::default(),
+            monitors_roots: Roots::new(rules.monitors.len()),
             downloads: Scheduler::new(),
             uploads: Uploader::default(),
             stocker: Stocker::new(turns, history, &mut out),
@@ -330,8 +332,10 @@ impl Machine {
         let mut frontier =
             self.annexes.frontier(&self.peers, &self.target, self.check.shown(), self.turns());
         (0..).zip(&mut frontier.annexes).for_each(|(id, it)| self.inquiry.describe(id, it));
-        frontier.monitors_root = self.inquiry.root;
         frontier.full_line_time = self.out.budget.full_time(self.out.now);
+        let firm = self.inquiry.root.into_iter().chain(self.monitors_roots.unanimous);
+        frontier.monitors_root = firm.max_by_key(|root| root.block.height);
+        frontier.relayed_root = self.monitors_roots.agreed;
         frontier
     }
 
@@ -569,7 +573,7 @@ impl Machine {
                 self.signer.iter_mut().for_each(|signer| signer.annex.set(block, annex));
                 self.alarms.review.ring();
             }
-            Command::Indexed(root) => self.monitor.iter_mut().for_each(|it| it.root = Some(root)),
+            Command::Indexed(root) => self.on_indexed(root),
             Command::Findings(findings) => self.on_findings(findings),
             Command::HearProvider => self.check.want_contact(self.out.now),
             Command::AcceptClock => {

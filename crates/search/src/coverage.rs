@@ -2,8 +2,8 @@
 //! all read this one fact, so that each figure is right, or is unknown and says why.
 //!
 //! A replay shows every token transaction, but only a search shows plain ones. So it is
-//! the search that completes a block. Figures are stated for the *sure* height, which waits for every provider
-//! that the node hears, and for most of the roster. Orders go by the *seen* height, which no single provider can
+//! the search that completes a block. Figures are stated for the *sure* height, which waits for every provider,
+//! or for the monitors in its place. Orders go by the *seen* height, which no single provider can
 //! hold back: spending a coin that is gone only gets the order refused.
 
 use serde::{Deserialize, Serialize};

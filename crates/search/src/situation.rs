@@ -25,8 +25,10 @@ pub struct Situation {
     pub providers: Vec<Provider>,
     /// The root that the node's release pins.
     pub pin: Option<Root>,
-    /// A root that two monitors have each computed from the blocks themselves.
+    /// A root that two monitors have each computed from the blocks themselves, and that no third disputes.
     pub monitors_root: Option<Root>,
+    /// The same, but relays may have kept the third's word back. It stands in for no provider that is heard.
+    pub relayed_root: Option<Root>,
 }
 
 impl Situation {

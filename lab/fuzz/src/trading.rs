@@ -130,6 +130,7 @@ fn search(from: u32, mut answer: impl FnMut(&Query) -> Option<Answer>) -> Wallet
             full_line_time: Duration::ZERO,
             pin: None,
             monitors_root: None,
+            relayed_root: None,
             now,
             attended_at: now,
             online_since: Duration::ZERO,

@@ -6,6 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use toml::Spanned;
 
+use crate::homes::MAX_MONITORS;
 use crate::{
     Action, ChainEvent, Event, EventId, FullNodes, Host, HostEvent, Line, Millis, Options, Size,
     Start, Step, Timeline, World,
@@ -47,7 +48,6 @@ pub(crate) fn expand(
     let table = scenario.homes.as_ref();
     let mix = table.map(|table| table.get_ref().mix(&table.span())).transpose()?;
     let homes = table.map(|table| table.get_ref().homes());
-    let monitors = table.map_or(0, |table| table.get_ref().monitors);
     for limits in scenario.limits.iter().chain(scenario.events.values()) {
         for name in limits.get_ref().by_line.keys() {
             let is_known = homes.as_ref().is_some_and(|homes| homes.lines.contains(name));
@@ -63,6 +63,9 @@ pub(crate) fn expand(
     let sane = world.full_nodes != FullNodes::BehindLine || homes.is_some();
     Mistake::unless(sane, &span, "full nodes can be `behind-line` only with a `[homes]` table")?;
     world.traders = world.traders.min(nodes);
+    // While a provider is away, a wallet's total needs monitors.
+    let needed = if world.traders > 0 { MAX_MONITORS } else { 0 };
+    let monitors = table.map_or(needed, |table| table.get_ref().monitors);
     for group in &scenario.fleet {
         if let Start::Away { blocks } = group.get_ref().start {
             let message = "the group left before the history begins: raise `snapshot_age_blocks`";

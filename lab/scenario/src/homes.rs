@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Line, file::Mistake};
 
 /// As many as a roster may list.
-const MAX_MONITORS: u32 = 3;
+pub(crate) const MAX_MONITORS: u32 = 3;
 
 /// What a home's router lets through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -33,7 +33,7 @@ export function balance() {
   }
   const { tokens, coin } = held;
   const names = held.unheard ? ` (${held.unheard.join(", ")})` : "";
-  const isUnsure = coin.total !== null && coin.unheard_providers > 0;
+  const hasStandIns = coin.total !== null && coin.unheard_providers > 0;
   return card(
     "Balance",
     summary(held),
@@ -43,7 +43,7 @@ export function balance() {
       ["Detached", tokens.detached],
       ["In blocks that providers have pruned", tokens.pruned],
     ]),
-    holding("coin", coin.block, { ...coin, awaited: held.waiting_for, isUnsure }, [
+    holding("coin", coin.block, { ...coin, awaited: held.waiting_for }, [
       ["Carrying tokens", String(BigInt(coin.with_tokens) - BigInt(held.offer_reserves))],
       ["Held to cancel offers", held.offer_reserves],
     ]),
@@ -57,11 +57,11 @@ export function balance() {
         blockTag(coin.found_at),
         ". That is no sure total.",
       ),
-    isUnsure &&
+    hasStandIns &&
       h(
         "p.hint",
         {},
-        `The total of base coin is unsure. The wallet could not search that far with ${coin.unheard_providers} of the providers${names}, and the others may be hiding a payment or a spend.`,
+        `The monitors or the release vouch for the total of base coin in the place of ${coin.unheard_providers} of the providers${names}.`,
       ),
     held.deposits && unswept(held.deposits),
     held.not_counted && h("p.hint", {}, held.not_counted),
@@ -92,7 +92,7 @@ function hasOlderTotal({ total, block, found_at }) {
 function summary(held) {
   if (!isCertified(held)) return badge("warn", "Not certified");
   if (hasOlderTotal(held.coin)) return badge("warn", "Partly known");
-  return badge("good", held.coin.unheard_providers > 0 ? "KST confirmed" : "Confirmed");
+  return badge("good", "Confirmed");
 }
 
 /** @param {Balance} held */
@@ -124,7 +124,7 @@ function unswept({ tokens, coin, sweeping }) {
  * The total and what is pending add up to what can be spent and the other lines.
  * @param {Asset} asset
  * @param {Block} block
- * @param {Holding & { total: Units | null, unknown?: string | null, awaited?: string[], isUnsure?: boolean }} figures
+ * @param {Holding & { total: Units | null, unknown?: string | null, awaited?: string[] }} figures
  * @param {[string, Units][]} more The lines that only this asset has.
  */
 function holding(asset, block, figures, more) {
@@ -148,7 +148,6 @@ function holding(asset, block, figures, more) {
       total !== "0" &&
       each !== undefined &&
       h("p.hint", {}, worth(Number(total) * each)),
-    figures.isUnsure && h("p", {}, badge("warn", "Not certain")),
     waitingFor(figures.awaited),
     facts([
       ["Pending", pending !== "0" && change(pending, asset)],

@@ -8,12 +8,11 @@ use kestrel_index::Root;
 use kestrel_poll::Turns;
 
 use super::{MonitorId, OutageReport};
-use crate::limits::{INQUIRY_PAUSES, INQUIRY_RENEWAL, MAX_LAG, MONITORS_NEEDED, UNPROVED_FOR};
+use crate::limits::{
+    INQUIRY_PAUSES, INQUIRY_RENEWAL, LAST_MONITOR_WAIT, MAX_LAG, MONITORS_NEEDED, UNPROVED_FOR,
+};
 use crate::timing::Alarm;
 use crate::{Annexed, Event, Machine, ProviderId, ProviderSet};
-
-/// How long from the question two monitors' root waits for the third's answer.
-const LAST_MONITOR_WAIT: Duration = Duration::from_secs(3);
 
 /// What a monitor has found wrong with providers' indexes for 45 s.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -164,7 +163,10 @@ impl Machine {
     /// Runs with the review, under that alarm.
     pub(crate) fn review_inquiry(&mut self) {
         let (now, turns, alarm) = (self.out.now, self.turns(), &mut self.alarms.review);
-        if self.inquiry.review(now, self.check.online_since(), self.rules.monitors.len(), alarm) {
+        let online_since = self.check.online_since();
+        if self.inquiry.review(now, online_since, self.rules.monitors.len(), alarm)
+            | self.monitors_roots.review(now, online_since, &self.target, alarm)
+        {
             self.out.event(Event::ProvidersChanged);
         }
         if self.monitor.is_none() && self.inquiry.ask(now, turns, alarm) {

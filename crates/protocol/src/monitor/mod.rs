@@ -8,6 +8,7 @@ mod inquiry;
 mod observer;
 mod queries;
 mod report;
+mod roots;
 
 use std::time::Duration;
 
@@ -22,8 +23,10 @@ use self::observer::Observer;
 pub(crate) use self::queries::Queries;
 use self::queries::Query;
 pub use self::report::*;
+pub(crate) use self::roots::Roots;
+pub use self::roots::SignedRoot;
 use crate::limits::{
-    MAX_LOCATOR, REPORTED_HEADER_EFFORT, SIGNATURE_EFFORT, SILENCE, SOUNDING_INTERVAL,
+    MAX_LOCATOR, MAX_MONITORS, REPORTED_HEADER_EFFORT, SIGNATURE_EFFORT, SILENCE, SOUNDING_INTERVAL,
 };
 use crate::net::peer::{Errand, Phase};
 use crate::net::sendings::Purpose;
@@ -41,7 +44,7 @@ pub(crate) struct Monitor {
     has_full_node: bool,
     /// The last link to that full node.
     source: Option<PeerId>,
-    pub root: Option<Root>,
+    root: Option<Root>,
 }
 
 /// What a monitor's status page shows.
@@ -91,6 +94,22 @@ impl Machine {
         })
     }
 
+    /// Soundings bring providers the root, and wallets may be waiting for a new one.
+    pub(crate) fn on_indexed(&mut self, root: Root) {
+        let Some(monitor) = &mut self.monitor else { return };
+        if monitor.root.replace(root) != Some(root) {
+            let turn = monitor.turn;
+            self.sound_by_dial(turn);
+        }
+    }
+
+    fn sound_by_dial(&mut self, turn: u8) {
+        self.check
+            .roster
+            .ids()
+            .for_each(|provider| self.query(Target::Sounding { provider, turn }));
+    }
+
     /// Each provider gets a nonce in both of the ways that a node may use which has just woken.
     pub(crate) fn sound_providers(&mut self) {
         let Some(monitor) = &mut self.monitor else { return };
@@ -102,9 +121,7 @@ impl Machine {
             let source = self.dial(Target::Source, Errand::Call, None);
             self.monitor.iter_mut().for_each(|monitor| monitor.source = Some(source));
         }
-        for provider in self.check.roster.ids() {
-            self.query(Target::Sounding { provider, turn });
-        }
+        self.sound_by_dial(turn);
         if self.sendings.has_udp {
             let all = self.check.roster.ids().collect();
             self.sendings.begin(&mut self.out, Purpose::Sounding, all, ProviderSet::default());
@@ -164,15 +181,21 @@ impl Machine {
 
     /// Returns whether the connection is still needed.
     fn on_sounding_input(&mut self, provider: ProviderId, query: Query, input: Input) -> bool {
-        let Some(Monitor { observer, .. }) = self.monitor.as_deref_mut() else { return false };
+        let Some(Monitor { observer, key, root, .. }) = self.monitor.as_deref_mut() else {
+            return false;
+        };
         let (now, nonce, asked_at) =
             (self.out.now, query.nonce, query.asked_at.unwrap_or_default());
         match input {
             Input::Connected { peer } => {
                 observer.on_connected(now, provider);
+                let root = root.and_then(|root| SignedRoot::new(root, &self.rules, key));
                 let hello = self.hello(Target::Provider(provider), Errand::Call);
                 self.out
                     .send(peer, Message::Hello(Box::new(Hello { nonce: Some(nonce), ..hello })));
+                if let Some(root) = root {
+                    self.out.send(peer, Message::Monitor(MonitorMessage::Roots(vec![root])));
+                }
                 self.out.send(peer, Message::Monitor(MonitorMessage::GetVersion));
                 return true;
             }
@@ -238,10 +261,15 @@ impl Machine {
 
     /// Takes such a message from a peer of the swarm.
     pub(crate) fn on_monitor_message(&mut self, id: PeerId, message: &MonitorMessage) {
-        if *message != MonitorMessage::GetVersion || self.signer.is_none() {
-            return self.expel(id);
+        match message {
+            MonitorMessage::Roots(roots) if roots.len() <= MAX_MONITORS => {
+                self.on_monitors_roots(id, roots)
+            }
+            MonitorMessage::GetVersion if self.signer.is_some() => {
+                let version = MonitorMessage::Version(env!("CARGO_PKG_VERSION").into());
+                self.send_reply(id, Message::Monitor(version));
+            }
+            _ => self.expel(id),
         }
-        let version = MonitorMessage::Version(env!("CARGO_PKG_VERSION").into());
-        self.send_reply(id, Message::Monitor(version));
     }
 }

@@ -50,6 +50,7 @@ impl Machine {
         report: OutageReport,
     ) {
         self.inquiry.on_report(monitor, asked_at, &report, self.target.height());
+        self.monitors_roots.on_report(self.out.now, monitor, report.root, &self.target);
         self.check.on_report(self.out.now, monitor, asked_at, report);
         self.alarms.review.ring();
     }

@@ -8,6 +8,7 @@ use kestrel_chain::{BlockId, Header};
 use kestrel_index::Root;
 use serde::{Deserialize, Serialize};
 
+use super::SignedRoot;
 use crate::limits::{FAR_GRACE, MAX_HEADERS, ROUND_DEADLINE, SILENCE};
 use crate::{Nonce, ProviderId, ProviderSet, Rules, Statement, VERSION};
 
@@ -31,6 +32,8 @@ pub enum MonitorMessage {
     /// Asks a provider which release it runs.
     GetVersion,
     Version(String),
+    /// From a monitor to a provider, and from there on as statements go.
+    Roots(Vec<SignedRoot>),
 }
 
 /// The ways in which a provider can be of no use.

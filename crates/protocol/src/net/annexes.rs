@@ -31,10 +31,12 @@ pub struct Frontier {
     pub expects_relay: bool,
     /// When it may visit a provider for what those peers don't give.
     pub turns: Turns,
-    /// Two monitors have each computed it from the blocks, and no other has another for its block.
+    /// Two monitors have each computed it from the blocks. Any third has too, or was asked and has no other.
     pub monitors_root: Option<Root>,
     /// For how long the node's downlink has been full, in all.
     pub full_line_time: Duration,
+    /// The same, but the third's word may have been left to relays.
+    pub relayed_root: Option<Root>,
 }
 
 /// What one provider has told wallets.
@@ -109,6 +111,7 @@ impl Annexes {
             turns,
             monitors_root: None,
             full_line_time: Duration::ZERO,
+            relayed_root: None,
             expects_relay: peers
                 .chosen()
                 .any(|(_, it)| matches!(it.dialled, Some(Target::Relay(_))) && !it.is_greeted()),

@@ -1,5 +1,6 @@
-//! Passes the providers' statements on to the peers that subscribe.
+//! Passes the providers' statements and the monitors' roots on to the peers that subscribe.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use crate::limits::{
 };
 use crate::outbox::Outbox;
 use crate::timing::{Alarm, Allowance};
-use crate::{Feed, Message, Statement};
+use crate::{Feed, Message, MonitorId, MonitorMessage, SignedRoot, Statement};
 
 /// The last statement of one provider that is fit to pass on.
 #[derive(Clone, Default)]
@@ -23,6 +24,9 @@ struct Outgoing {
 
 pub(crate) struct Gossip {
     outgoing: Vec<Outgoing>,
+    /// The roots that relays, and leaves, have yet to get.
+    owed_roots: [BTreeMap<MonitorId, SignedRoot>; 2],
+    root_changes: BTreeMap<MonitorId, Allowance>,
     /// When relays, and leaves, were last sent a batch, and when their next is due.
     sent_at: [Duration; 2],
     due: [Alarm; 2],
@@ -32,6 +36,8 @@ impl Gossip {
     pub fn new(providers: usize) -> Self {
         Self {
             outgoing: vec![Outgoing::default(); providers],
+            owed_roots: Default::default(),
+            root_changes: BTreeMap::new(),
             sent_at: Default::default(),
             due: Default::default(),
         }
@@ -73,14 +79,27 @@ impl Gossip {
         // A relay's peers wait for the same statements as it does.
         let hurry = (is_change != Some(false) || ends_silence || is_awaited)
             && outgoing.changes.take(now, 1, CHANGE_BURST, CHANGE_INTERVAL);
+        let least = if hurry { Feed::Changes } else { Feed::Everything };
+        for owed in &mut outgoing.owed_to {
+            *owed = Some(owed.map_or(least, |owed| owed.min(least)));
+        }
+        self.plan_batches(now, hurry);
+    }
+
+    /// Takes a monitor's best root. One that signs many is passed on as seldom as such a provider.
+    pub fn on_root(&mut self, now: Duration, signed: SignedRoot) {
+        let changes = self.root_changes.entry(signed.monitor).or_default();
+        let hurry = changes.take(now, 1, CHANGE_BURST, CHANGE_INTERVAL);
+        self.owed_roots.iter_mut().for_each(|owed| _ = owed.insert(signed.monitor, signed));
+        self.plan_batches(now, hurry);
+    }
+
+    fn plan_batches(&mut self, now: Duration, hurry: bool) {
         for (class, due) in self.due.iter_mut().enumerate() {
-            if hurry {
-                outgoing.owed_to[class] = Some(Feed::Changes);
-                due.set((now + CHANGE_DELAY[class]).max(self.sent_at[class] + CHANGE_GAP));
-            } else {
-                outgoing.owed_to[class].get_or_insert(Feed::Everything);
-                due.set(now + HEARTBEAT_DELAY[class]);
-            }
+            due.set(match hurry {
+                true => (now + CHANGE_DELAY[class]).max(self.sent_at[class] + CHANGE_GAP),
+                false => now + HEARTBEAT_DELAY[class],
+            });
         }
     }
 
@@ -95,18 +114,21 @@ impl Gossip {
             if !self.due[class].take(out.now) {
                 continue;
             }
+            let roots = Vec::from_iter(std::mem::take(&mut self.owed_roots[class]).into_values());
+            let roots =
+                (!roots.is_empty()).then_some(Message::Monitor(MonitorMessage::Roots(roots)));
             for feed in [Feed::Changes, Feed::Everything] {
                 let is_owed = |outgoing: &Outgoing| {
                     outgoing.owed_to[class].is_some_and(|least| least <= feed)
                 };
-                let Some(batch) = self.batch(is_owed) else { continue };
-                let bytes = batch.wire_len();
-                let peers =
-                    peers.iter().filter(|(_, peer)| usize::from(peer.kind == Kind::Leaf) == class);
-                for (&id, _) in peers.filter(|(_, peer)| peer.subscription == feed) {
-                    out.send_measured(id, batch.clone(), bytes, false);
+                for batch in self.batch(is_owed).into_iter().chain(roots.clone()) {
+                    let bytes = batch.wire_len();
+                    let peers = peers.iter().filter(|(_, peer)| {
+                        usize::from(peer.kind == Kind::Leaf) == class && peer.subscription == feed
+                    });
+                    peers.for_each(|(&id, _)| out.send_measured(id, batch.clone(), bytes, false));
+                    self.sent_at[class] = out.now;
                 }
-                self.sent_at[class] = out.now;
             }
             self.outgoing.iter_mut().for_each(|outgoing| outgoing.owed_to[class] = None);
         }

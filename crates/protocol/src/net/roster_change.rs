@@ -8,6 +8,7 @@ use std::sync::Arc;
 use super::annexes::Annexes;
 use super::gossip::Gossip;
 use super::peer::{Kind, Peer, Phase};
+use crate::monitor::Roots;
 use crate::{Event, Feed, Machine, Message, NodeKey, PeerId, ProviderId, Records, Rules, Target};
 
 impl Machine {
@@ -61,6 +62,9 @@ impl Machine {
         self.dialler.change_roster(self.out.now, &former);
         (self.gossip, self.annexes) = (Gossip::new(former.len()), Annexes::new(former.len()));
         (self.asked_about, self.exchanges, self.published) = Default::default();
+        if rules.monitors != last.monitors {
+            self.monitors_roots = Roots::new(rules.monitors.len());
+        }
         self.briefer = Default::default();
         (self.alarms, self.inquiry) = Default::default();
         self.out.event(Event::ProvidersChanged);
@@ -75,7 +79,7 @@ impl Machine {
         let is_fed = peer.subscription != Feed::Nothing
             || self.signer.is_some() && peer.is_member() && peer.dialled.is_none();
         if is_fed && number == self.rules.roster_number {
-            self.gossip.held().into_iter().for_each(|batch| self.send_reply(id, batch));
+            self.send_held(id);
         }
     }
 }

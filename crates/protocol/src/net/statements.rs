@@ -79,7 +79,7 @@ impl Machine {
         true
     }
 
-    pub(super) fn refuse_statement(&mut self, from: PeerId) {
+    pub(crate) fn refuse_statement(&mut self, from: PeerId) {
         if self.peers.get(&from).is_some_and(|peer| peer.roster_number == self.rules.roster_number)
         {
             self.expel(from);
@@ -111,7 +111,13 @@ impl Machine {
         } else if feed <= std::mem::replace(&mut peer.subscription, feed) {
             return;
         }
-        self.gossip.held().into_iter().for_each(|batch| self.send_reply(id, batch));
+        self.send_held(id);
+    }
+
+    /// Sends the last statement of every provider, and the best root of every monitor.
+    pub(super) fn send_held(&mut self, id: PeerId) {
+        let held = [self.gossip.held(), self.monitors_roots.held(&self.target)];
+        held.into_iter().flatten().for_each(|batch| self.send_reply(id, batch));
     }
 
     /// Runs with the review, under that alarm. A provider hears each of the others at first hand.

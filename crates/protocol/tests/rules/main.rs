@@ -19,6 +19,7 @@ mod joining;
 mod late_words;
 mod long_answers;
 mod monitors;
+mod monitors_roots;
 mod noes;
 mod notes;
 mod outages;

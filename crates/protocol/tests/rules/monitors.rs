@@ -340,7 +340,7 @@ fn a_node_asks_twice_at_most_and_never_about_an_outage_that_it_saw_begin() {
 
 impl Bench {
     /// A monitor that has watched three sound providers for a while, and has just sounded them.
-    fn monitoring() -> Self {
+    pub fn monitoring() -> Self {
         let mut bench = Self::new(3);
         bench.blocks.monitors = 1;
         let role = Role::Monitor { key: Box::new(monitor_key(0)), has_full_node: false };

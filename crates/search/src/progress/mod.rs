@@ -15,7 +15,6 @@ use kestrel_chain::{BlockId, Chain};
 pub use self::saved::{Completeness, Findings, OldChain, OlderFindings, Position, Unsaved};
 pub use self::sure::Sure;
 use self::sure::Trust;
-pub(crate) use self::sure::quorum;
 use self::verified::Verified;
 pub use self::vouched::Muster;
 use crate::coverage::{Coverage, Gap};
@@ -72,6 +71,8 @@ pub struct Search {
     /// The heights of the whole blocks that have been read for all that the wallet watches.
     pub(crate) read_whole: BTreeSet<u32>,
     pub(crate) verified: Verified,
+    /// The same under roots that stand in for no provider that is heard.
+    pub(crate) relayed: Verified,
     pub(crate) trust: Trust,
     /// With the same as the file has it.
     pub(crate) sure: Sure,
@@ -388,6 +389,7 @@ impl Search {
         self.read_whole.split_off(&height.saturating_add(1));
         self.links.forget_above(Side::Later, height);
         self.verified.forget_above(height);
+        self.relayed.forget_above(height);
         self.sure.forget_above(height);
     }
 

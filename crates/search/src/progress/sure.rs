@@ -20,15 +20,6 @@ pub struct Sure {
 }
 
 impl Sure {
-    /// Adds the blocks from `next` to `last`. False if those before them have been forgotten meanwhile.
-    pub(crate) fn extend(&mut self, next: u32, last: u32) -> bool {
-        let is_joined = next <= self.height + 1;
-        if is_joined {
-            self.height = self.height.max(last);
-        }
-        is_joined
-    }
-
     pub(crate) fn forget_above(&mut self, height: u32) {
         self.height = self.height.min(height);
     }
@@ -43,12 +34,6 @@ pub(crate) struct Trust {
     pub overdue: BTreeSet<ProviderKey>,
     /// All other witnesses have been searched up to this height.
     pub found: u32,
-}
-
-/// How many of `credible` providers must have vouched for a block before the others may lapse. Otherwise a few
-/// liars would need only to cut the node off from the rest.
-pub(crate) fn quorum(credible: usize) -> usize {
-    credible / 2 + 1
 }
 
 impl Search {
@@ -67,23 +52,21 @@ impl Search {
         cursors.keys().chain(skipped).filter(|key| !self.trust.liars.contains(key))
     }
 
-    /// The height that a [`quorum`] has reached, up to the front.
-    fn reached_by_quorum(&self, height_of: impl Fn(&ProviderKey) -> u32) -> u32 {
-        let front = self.position.front;
-        let mut heights = Vec::from_iter(self.stragglers().map(|key| height_of(key).min(front)));
-        heights.sort_unstable();
-        let credible = self.findings.roster.saturating_sub(self.trust.liars.len());
-        heights.get(credible.saturating_sub(quorum(credible))).copied().unwrap_or(front)
-    }
-
     /// The height that most of the roster have been searched to or moved past, or that is sure.
     pub(super) fn passed_by_most(&self) -> u32 {
-        self.reached_by_quorum(|key| self.cursor(key)).max(self.vouched_for())
+        let front = self.position.front;
+        let mut heights = Vec::from_iter(self.stragglers().map(|key| self.cursor(key).min(front)));
+        heights.sort_unstable();
+        let credible = self.findings.roster.saturating_sub(self.trust.liars.len());
+        let median = heights.get(credible.saturating_sub(1) / 2).copied();
+        median.unwrap_or(front).max(self.vouched_for())
     }
 
-    /// A whole block is sure only up to this height.
+    /// A whole block is sure only up to this height. No lapse counts, since the provider that is away may be the
+    /// only honest one.
     pub(crate) fn vouched_for(&self) -> u32 {
-        self.reached_by_quorum(|key| self.vouched(key)).max(self.sure.height)
+        let vouched = self.stragglers().map(|key| self.vouched(key));
+        vouched.fold(self.position.front, u32::min).max(self.sure.height)
     }
 
     /// The providers for lack of whose word whole blocks are not sure.
@@ -101,8 +84,8 @@ impl Search {
         self.sure.lacked = self.findings.skipped.keys().map(|key| (*key, last(key))).collect();
         loop {
             let vouched = self.vouched_for();
-            let verified = self.verified.beyond(vouched).unwrap_or(vouched);
-            let height = whole::read_on(verified, &self.read_whole);
+            let verified = self.verified.beyond(vouched).max(self.relayed.beyond(vouched));
+            let height = whole::read_on(verified.unwrap_or(vouched), &self.read_whole);
             if std::mem::replace(&mut self.sure.height, height) == height {
                 return;
             }

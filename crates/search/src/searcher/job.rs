@@ -222,7 +222,7 @@ impl Job {
         match self.word {
             Word::Signers => {}
             Word::ForHeard => return turn.wallet.progress_mut().verified.extend(next, last),
-            Word::ForLapsed => return turn.wallet.progress_mut().sure.extend(next, last),
+            Word::ForLapsed => return turn.wallet.progress_mut().relayed.extend(next, last),
         }
         if self.signers.iter().any(|key| turn.cursor(key) + 1 < next) {
             return false;

@@ -13,21 +13,22 @@ use super::turn::Turn;
 use crate::searched::Side;
 
 impl Searcher {
-    /// Searches it for the blocks since the genesis that doubted providers hold up, and for those that are whole
+    /// Searches it for the blocks since the genesis on which providers that are heard have defaulted, and for those that are whole
     /// and not sure.
     pub(super) fn verify_later(&mut self, lowest: u32, turn: &mut Turn) {
-        let far = self.doubted.iter().filter(|key| {
-            self.signers.get(*key).is_some_and(|it| it.later.has_defaulted)
-                && !turn.progress().lacks_next(key)
+        let far = turn.providers().filter(|it| {
+            let has_defaulted = self.signers[&it.key].later.has_defaulted;
+            let is_heard = it.heard_at.is_some() && !it.is_blamed;
+            has_defaulted && is_heard && !turn.progress().lacks_next(&it.key)
         });
-        if let Some(cursor) = far.map(|key| turn.cursor(key)).min() {
+        if let Some(cursor) = far.map(|it| turn.cursor(&it.key)).min() {
             let next = turn.wallet.progress_mut().verified.resume(cursor + 1);
             self.verify((Side::Later, Word::ForHeard), next..=turn.goal(), lowest, turn);
         }
         let sure = turn.progress().vouched_for();
         if sure < turn.progress().whole() {
-            turn.wallet.progress_mut().sure.height = sure;
-            self.verify((Side::Later, Word::ForLapsed), sure + 1..=turn.goal(), lowest, turn);
+            let next = turn.wallet.progress_mut().relayed.resume(sure + 1);
+            self.verify((Side::Later, Word::ForLapsed), next..=turn.goal(), lowest, turn);
         }
     }
 
@@ -56,7 +57,11 @@ impl Searcher {
         turn: &mut Turn,
     ) -> bool {
         let has_next = |root: &kestrel_index::Root| root.heights().contains(heights.start());
-        let Some(root) = turn.situation.monitors_root.filter(has_next) else { return false };
+        let root = match word {
+            Word::ForLapsed => turn.situation.relayed_root,
+            _ => turn.situation.monitors_root,
+        };
+        let Some(root) = root.filter(has_next) else { return false };
         let signers = turn.providers().filter(|it| it.roots.contains(&root));
         let signers = Vec::from_iter(signers.map(|it| it.key));
         // Monitors open no tables, and their word adds nothing to a signer's allowance.

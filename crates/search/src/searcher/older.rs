@@ -12,7 +12,6 @@ use super::Searcher;
 use super::job::{Job, Word};
 use super::turn::Turn;
 use crate::limits::SEARCH_GRACE;
-use crate::progress::quorum;
 use crate::searched::Side;
 use crate::{OlderFindings, Provider};
 
@@ -62,10 +61,9 @@ impl Searcher {
         turn.wallet.progress_mut().awaited_for_older = awaited;
         self.verify_older(blocks.start..=blocks.end - 1, turn);
         let found = findings(turn);
-        let credible = turn.providers().filter(|it| !it.is_blamed);
-        let searched = credible.clone().filter(|it| found.has_searched(&it.key)).count();
+        let is_vouched = turn.providers().all(|it| it.is_blamed || found.has_searched(&it.key));
         let progress = turn.wallet.progress_mut();
-        progress.sure.has_older |= searched >= quorum(credible.count());
+        progress.sure.has_older |= is_vouched && (found.is_proven || !found.searched.is_empty());
         let is_whole = progress.awaited_for_older.is_empty() && progress.sure.has_older;
         let is_seen = found.is_seen || found.searched.len() > prompt;
         note(OlderFindings { is_seen, is_whole, ..found }, turn);

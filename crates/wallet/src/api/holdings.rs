@@ -111,7 +111,7 @@ pub struct CoinBalance {
     pub maturing: Units,
     /// What the wallet's unconfirmed transactions, and those mined after `found_at`, add or take away.
     pub pending: Units,
-    /// Providers not yet searched up to `block`. `total` is exact if one of the others is honest.
+    /// Providers that have not vouched up to `block`. Unless they are proved to lie, monitors or the release stand in for them.
     pub unheard_providers: u32,
 }
 

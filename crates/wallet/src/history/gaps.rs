@@ -136,12 +136,12 @@ impl Reader<'_> {
         self.graph.unexplained.iter().any(|&txid| self.sweeps_unknown_keys(txid))
     }
 
-    /// The first height at which some item has unknown amounts only because most providers are out of reach, and why.
-    pub fn waits_for_most_providers(&self) -> Option<(u32, String)> {
-        let Coverage { seen, seen_by_most, gap, .. } = self.coverage();
-        let mut later = self.graph.mined_between(seen_by_most, seen).into_iter();
+    /// Why some item has unknown amounts, if that is only because some providers have yet to vouch for its block.
+    pub fn waits_for_providers(&self) -> Option<String> {
+        let Coverage { seen, sure, gap, .. } = self.coverage();
+        let mut later = self.graph.mined_between(sure, seen).into_iter();
         let waits = gap.is_none() && later.any(|txid| self.may_lack_inputs(&self.graph.txs[&txid]));
-        waits.then(|| (seen_by_most + 1, format!("Most providers have been searched only up to block {seen_by_most}, so some later amounts are unknown.")))
+        waits.then(|| format!("Some providers have been searched only up to block {sure}, so some later amounts are unknown."))
     }
 
     /// Whether an input of this transaction may be the wallet's without its knowing. An input whose

@@ -250,7 +250,7 @@ fn a_provider_that_has_not_kept_up_for_45_seconds_is_not_awaited_until_it_signs_
     let (mut world, mut trader, mut line) = following();
     line.providers[0] = Provider::frozen(&world, world.shown().block().height).unopened();
     // Otherwise the wallet would read the block itself, and need that provider's word for nothing.
-    line.is_metered = true;
+    (line.is_metered, line.has_monitors) = (true, true);
     world.mine(1);
     run(&mut line, &world, &mut trader, ROUND_TRIP);
     assert_eq!(

@@ -7,6 +7,7 @@ use kestrel_wallet::api::{Activity, Change, Kind, State, Units};
 use kestrel_wallet::{Action, Ledger, Posting, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
+use crate::providers::search_beside_a_dead_provider;
 use crate::quotes::fill;
 use crate::reach::{draws, seed_count};
 use crate::steps::wait;
@@ -359,6 +360,7 @@ fn a_strangers_payment_to_an_offers_key_is_never_listed_as_an_offer_though_a_pro
         found.wallet.conclude(&all, &[], &all[..2], u32::MAX);
         assert_eq!(found.items().iter().filter(|it| it.offer.is_some()).count(), 1);
     }
+    search_beside_a_dead_provider(&world, &mut found.wallet, 3);
     assert_eq!(found.balance(&world).tokens.offered, Units(100));
     // Its remainder pays a receiving address, so no lapse proves that it was empty.
     assert_eq!((found.items()[0].kind, found.items()[0].tokens), (Kind::Receive, None));

@@ -296,7 +296,7 @@ fn the_wait_for_a_dead_provider_runs_beside_the_catch_up() {
     for heard_at in [None, Some(Duration::ZERO)] {
         let (world, mut away, stale) = night();
         let mute = Provider { delay: 20 * SECOND, heard_at, ..Provider::mute() };
-        let mut line = Line::to(honest(3).chain([mute]));
+        let mut line = Line::to(honest(3).chain([mute])).monitored();
         line.run((&world, &stale), &mut away.wallet, 6 * SECOND, |_| {});
         search(&mut line, &world, &mut away, Duration::ZERO);
         assert_eq!(away.wallet.scanned(), world.height());

@@ -7,6 +7,7 @@ use kestrel_wallet::api::{History, State};
 use kestrel_wallet::{Action, Error, Ledger};
 use kestrel_worker::wallet::WalletFile;
 
+use crate::providers::search_beside_a_dead_provider;
 use crate::trader::{HONEST, LIAR, Trader, market};
 use crate::world::World;
 
@@ -48,7 +49,7 @@ fn a_failed_save_loses_no_block() {
 }
 
 #[test]
-fn a_history_says_that_it_is_incomplete_until_most_providers_were_searched_for_missed_blocks() {
+fn a_history_says_that_it_is_incomplete_until_the_missed_blocks_are_sure() {
     let (mut world, mut seller, id) = unseen_sale();
     let sold_at = world.shown().block().height - 6;
     // The ledger resumes past the sale.
@@ -77,6 +78,8 @@ fn a_history_says_that_it_is_incomplete_until_most_providers_were_searched_for_m
     admits(&seller);
     seller.search(&world, HONEST, true);
     seller.wallet.conclude(&providers, &[], &[HONEST], 0);
+    assert_eq!((history(&seller).incomplete_from, seller.state(id)), (Some(sold_at), State::Final));
+    search_beside_a_dead_provider(&world, &mut seller.wallet, 3);
     assert_eq!((history(&seller).incomplete_from, seller.state(id)), (None, State::Final));
 }
 
@@ -101,11 +104,7 @@ fn a_restart_forgets_no_amount_although_one_provider_is_away() {
     world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
     world.mine(1);
     trader.wallet.follow(&world.shown());
-    let all = [HONEST, [3; 32], [4; 32]];
-    trader.wallet.conclude(&all, &[], &all[..2], 0);
-    all[..2].iter().for_each(|provider| trader.search(&world, *provider, true));
-    trader.save();
-    trader.wallet.conclude(&all, &[], &all[..2], 0);
+    search_beside_a_dead_provider(&world, &mut trader.wallet, 3);
     trader.save();
     let whole = history(&trader);
     trader.restart(&world);

@@ -232,7 +232,8 @@ pub struct Line {
     pub swarm: Option<Provider>,
     /// What the wallet has asked of the swarm.
     pub relayed: Vec<Wanted>,
-    /// If the wallet doubts a provider, they give their own root, and say whether its has been unproved for 45 s.
+    /// Relays bring their root. If the wallet doubts a provider, they give it themselves, and say whether that
+    /// provider's has been unproved for 45 s.
     pub has_monitors: bool,
     /// What they report as their own root, in place of the true one.
     pub false_monitors_root: Option<Root>,
@@ -367,6 +368,7 @@ impl Line {
             attended_at: now,
             pin: self.pin,
             monitors_root: self.reported_root.and_then(|(_, root)| root),
+            relayed_root: self.false_monitors_root.or(world.root(1)).filter(|_| self.has_monitors),
             online_since: self.online_since,
             is_metered: self.is_metered,
             target: world.shown().block().height,
@@ -443,4 +445,13 @@ impl Line {
         });
         found.unwrap_or((slowest, None))
     }
+}
+
+/// Searches until the last of so many providers has lapsed. The others are honest, and there are monitors.
+pub fn search_beside_a_dead_provider(world: &World, wallet: &mut Wallet, providers: usize) {
+    let honest = || Provider { heard_at: Some(SILENCE), ..Provider::honest() };
+    let mut line = Line::to((1..providers).map(|_| honest()).chain([Provider::mute()])).monitored();
+    // No block is read whole.
+    line.is_metered = true;
+    line.run((world, &world.shown()), wallet, SILENCE + SILENCE / 2, |_| {});
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_wallet::api::{Balance, Kind, State, Units};
 use kestrel_wallet::{Error, Ledger, ProviderKey, Subject};
 
-use crate::providers::{Line, Provider};
+use crate::providers::{Line, Provider, search_beside_a_dead_provider};
 use crate::restoring::veteran;
 use crate::trader::{COIN, HONEST, LIAR, Trader, market, sell, send};
 use crate::world::World;
@@ -112,13 +112,11 @@ fn a_history_that_only_liars_have_shown_gives_no_wrong_amount() {
 }
 
 #[test]
-fn amounts_are_known_once_most_providers_have_been_searched() {
+fn amounts_are_known_once_the_monitors_root_is_searched_for_a_dead_provider() {
     let (mut world, lost, _) = veteran();
     let mut found = lost.restored_unsynced(&world, 0);
     found.wallet.follow(&world.shown());
-    let all = [HONEST, [3; 32], [4; 32]];
-    all[..2].iter().for_each(|provider| found.search(&world, *provider, true));
-    found.wallet.conclude(&all, &[], &all[..2], 0);
+    search_beside_a_dead_provider(&world, &mut found.wallet, 3);
     assert_eq!(found.facts(), lost.restored(&mut world, 0).facts());
 }
 
@@ -140,6 +138,8 @@ fn a_quick_minority_moves_no_figure_and_a_slow_one_holds_back_only_the_total() {
     assert_eq!((coin.block, coin.total, coin.pending), (before.block, before.total, Units(5_000)));
     assert_eq!(trader.wallet.scanned(), world.shown().block().height);
     trader.wallet.conclude(&all, &[], &all[..3], u32::MAX);
+    assert_eq!(trader.balance(&world).coin.block, before.block, "no lapse counts");
+    search_beside_a_dead_provider(&world, &mut trader.wallet, 4);
     let coin = trader.balance(&world).coin;
     assert_eq!((coin.block, coin.unheard_providers), (world.shown().block(), 1));
     assert_eq!(coin.total.unwrap().0, before.total.unwrap().0 + 5_000);

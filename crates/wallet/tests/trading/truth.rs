@@ -133,7 +133,10 @@ impl Truth {
         match copy.wallet.csv() {
             Ok(csv) if complete < u32::MAX => {
                 let (rows, last) = csv.trim_end().rsplit_once('\n').unwrap();
-                assert!(last.starts_with(&format!(",,cut,,,,,,{},", complete - 1)), "{csv}");
+                assert!(
+                    last.starts_with(&format!(",,cut,,,,incomplete,,{},", complete - 1)),
+                    "{csv}"
+                );
                 // No row of a cut export has the sum of the unproved amounts.
                 let (sums, held) =
                     (sums(&format!("{rows}\n,,unknown,0,0,0")), self.holdings(complete - 1));

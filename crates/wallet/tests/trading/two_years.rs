@@ -193,6 +193,7 @@ fn restore(
         let situation = Situation {
             pin: None,
             monitors_root: None,
+            relayed_root: None,
             now,
             full_line_time: Duration::ZERO,
             attended_at: now,

@@ -47,6 +47,7 @@ impl Outlook<'_> {
             providers: providers.map(provider).collect(),
             pin: None,
             monitors_root: self.frontier.monitors_root,
+            relayed_root: self.frontier.relayed_root,
         }
     }
 

@@ -16,7 +16,8 @@ use kestrel_protocol::limits::MAX_DISSENTS;
 use kestrel_protocol::{
     Admission, Annex, Claim, Contact, Dissent, Feed, Form, Ground, Heights, HeldRuns, Hello,
     Message, MonitorMessage, NetworkId, NodeKey, Nonce, PastHashes, Profile, ProviderId, Reach,
-    RunId, Service, SignedPast, SignedRelease, SliceSet, SpanSet, Statement, VERSION, Welcome,
+    RunId, Service, SignedPast, SignedRelease, SignedRoot, SliceSet, SpanSet, Statement, VERSION,
+    Welcome,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -162,10 +163,15 @@ impl Composer<'_> {
                 ledger: LedgerHash([1; 32]),
                 signatures: self.several(0, 17, |_| (NodeKey([2; 32]), [[3; 32]; 2])),
             })),
-            Kind::Monitor => Message::Monitor(match self.style.random_range(0..4) {
+            Kind::Monitor => Message::Monitor(match self.style.random_range(0..5) {
                 0 => MonitorMessage::GetReport { nonce: self.noise.random(), locator: vec![block] },
                 1 => MonitorMessage::Returned(self.statement()),
                 2 => MonitorMessage::GetVersion,
+                3 => MonitorMessage::Roots(self.several(0, 4, |it| SignedRoot {
+                    monitor: it.noise.random_range(0..4),
+                    root: Root { first: it.noise.random(), block: it.block(), hash: [2; 32] },
+                    signature: [[3; 32]; 2],
+                })),
                 _ => MonitorMessage::Version("<9>\n".repeat(99)),
             }),
             Kind::GetRun => Message::GetRun {

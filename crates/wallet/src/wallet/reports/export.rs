@@ -113,7 +113,8 @@ impl Wallet {
             }
         }
         if end.is_some() {
-            rows.push(Row { kind: "cut".into(), height: end, ..Row::default() });
+            let (kind, status) = ("cut".into(), "incomplete".into());
+            rows.push(Row { kind, status, height: end, ..Row::default() });
             return Ok(write_csv(&COLUMNS, &rows));
         }
         let legs = || items.iter().map(|item| item.moved(item.tokens));

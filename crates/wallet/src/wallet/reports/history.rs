@@ -274,7 +274,7 @@ impl Report<'_> {
         let coverage = self.coverage();
         let mut gaps = Vec::from_iter(coverage.why_no_total().filter(|_| !coverage.is_rescanning));
         gaps.extend(coverage.pruned_below.map(|_| coverage.searching()));
-        gaps.extend(self.waits_for_most_providers().map(|(_, why)| why));
+        gaps.extend(self.waits_for_providers());
         let items = (1..=self.activities.last_id()).filter_map(|id| self.activities.get(id).ok());
         let (mut unpriced, mut unknown, mut amounts) = (0, 0, self.amounts());
         for activity in items {

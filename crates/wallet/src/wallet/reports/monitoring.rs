@@ -88,6 +88,11 @@ impl Wallet {
                 "How far the last sure block is behind the wallet's",
                 coverage.tip.and_then(|tip| count(tip.saturating_sub(coverage.sure) as usize)),
             ),
+            (
+                "incomplete",
+                "1 while the history may lack items, and base-coin totals may be for an older block",
+                count(self.reader().incomplete().is_some().into()),
+            ),
             ("tokens", "The KST total", balance.map(|it| it.tokens.total)),
             (
                 "spendable_tokens",

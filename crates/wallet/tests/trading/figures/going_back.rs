@@ -3,7 +3,7 @@
 use kestrel_wallet::api::Units;
 use kestrel_wallet::{Action, Subject};
 
-use super::{SECOND, is_current, listen};
+use super::{SECOND, has_found_all, is_current, listen};
 use crate::providers::{Line, Provider, ROUND_TRIP};
 use crate::reach::{is_coin_right, script_at};
 use crate::trader::Trader;
@@ -35,7 +35,8 @@ fn a_pruned_provider_is_asked_for_the_spend_of_a_late_find_though_its_next_table
         world.mine(1);
         found.skip(&world);
         listen(&mut line, &world, &mut found, 20);
-        assert_eq!(is_coin_right(&mut found, &world), Some(true), "{trips}");
+        assert!(has_found_all(&world, &mut found), "{trips}");
+        assert_ne!(is_coin_right(&mut found, &world), Some(false), "{trips}");
     }
 }
 

@@ -61,6 +61,7 @@ pub(super) fn restore_beside(
 fn a_restore_waits_for_the_blocks_of_a_provider_that_has_long_been_stuck() {
     let (world, mut trader, mut line) =
         restore_beside(Provider::honest, |it| Provider { delay: 8 * SECOND, ..it });
+    line.has_monitors = true;
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 7);
     assert!(trader.wallet.balance(&world.shown()).unwrap().coin.total.is_none());
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 30);
@@ -92,6 +93,7 @@ fn a_restore_waits_for_a_stuck_provider_while_it_keeps_answering() {
 #[test]
 fn a_stuck_provider_that_does_not_answer_holds_a_restore_for_45_seconds_and_no_later_block() {
     let (mut world, mut trader, mut line) = restore_beside(Provider::honest, Provider::unopened);
+    line.has_monitors = true;
     pass(&mut line, &world, &mut trader, &[0, 1, 2], 46);
     for _ in 0..3 {
         assert!(is_current(&world, &mut trader));

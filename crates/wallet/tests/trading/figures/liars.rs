@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bitcoin::hashes::Hash as _;
 use kestrel_index::{BlockTable, Comparison, Fingerprint, Index, Link, Name, Piece, Root, compare};
 use kestrel_wallet::query::{Answer, Query};
-use kestrel_wallet::{Archive, Subject};
+use kestrel_wallet::{Archive, Ledger, Subject};
 
 use super::{
     ALL, SECOND, failing, is_current, is_opening, listen, long_past, missed, pass, silent_liar,
@@ -271,7 +271,7 @@ fn liars_that_come_to_sign_the_true_root_have_not_vouched_for_a_provider_that_re
             (0..2).for_each(|at| line.providers[at].heard_at = Some(line.now));
             line.run((&world, &world.shown()), &mut trader.wallet, SECOND, |_| {});
         }
-        assert_eq!(is_coin_right(&mut trader, &world), Some(false));
+        assert!(has_passed_a_lie(&world, &mut trader));
         if restarts {
             trader.save();
             trader.restart(&world);
@@ -363,7 +363,7 @@ fn a_table_that_was_searched_only_for_its_later_blocks_says_nothing_of_the_earli
         let mut line = Line::to([liar(), liar(), failing()]);
         line.is_metered = true;
         line.run((&world, &world.shown()), &mut trader.wallet, 50 * SECOND, |_| {});
-        assert_eq!(is_coin_right(&mut trader, &world), Some(false));
+        assert!(has_passed_a_lie(&world, &mut trader));
         world.mine(60);
     }
     trader.skip(&world);
@@ -410,4 +410,10 @@ fn a_liar_with_true_tables_under_a_false_node_holds_no_restore() {
     let mut trader = lost.restored_unsynced(&world, 0);
     pass(&mut line, &world, &mut trader, ALL, 600);
     assert!(is_current(&world, &mut trader), "{verdict:?}");
+}
+
+/// Whether the search has reached the tip without something, which has left the total behind.
+fn has_passed_a_lie(world: &World, trader: &mut Trader) -> bool {
+    let has_ended = trader.balance(world).coin.found_at == Some(world.shown().block());
+    has_ended && !super::has_found_all(world, trader) && !is_current(world, trader)
 }

@@ -109,10 +109,11 @@ fn is_opening(query: &Query) -> bool {
     matches!(query, Query::Opening(_))
 }
 
-/// A wallet that has had over 1,024 blocks whole, while it heard only the first two providers.
+/// A wallet that has had over 1,024 blocks whole, while it had monitors and only the first two providers.
 fn long_past(line: &mut Line) -> (World, Trader) {
     let (world, lost) = missed(false, 1_100);
     let mut trader = lost.restored_unsynced(&world, 0);
+    line.has_monitors = true;
     pass(line, &world, &mut trader, &[0, 1], 60);
     assert!(is_current(&world, &mut trader));
     trader.save();

@@ -76,7 +76,7 @@ fn lying_monitors_hide_nothing_in_a_short_gap_or_from_a_slow_provider_whose_root
 }
 
 #[test]
-fn what_lying_monitors_hide_is_called_unsure_and_is_found_once_the_honest_provider_has_a_root() {
+fn what_lying_monitors_hide_is_found_once_the_honest_provider_has_a_root() {
     let (world, mut trader, mut line) = among_lying_monitors(100, failing());
     listen(&mut line, &world, &mut trader, 20);
     assert_eq!(is_coin_right(&mut trader, &world), Some(false));
@@ -149,4 +149,56 @@ fn liars_hide_nothing_beside_an_honest_provider_that_cannot_open_the_root_that_i
     line.providers[2] = Provider::honest();
     pass(&mut line, &world, &mut trader, ALL, 5);
     assert!(is_current(&world, &mut trader));
+}
+
+#[test]
+fn liars_hide_nothing_beside_true_monitors_while_the_honest_provider_is_down() {
+    let (world, mut trader) = missed(false, 20);
+    let mut line = Line::to([Provider::hiding(), Provider::hiding(), failing()]).monitored();
+    pass(&mut line, &world, &mut trader, &[0, 1], 120);
+    assert_eq!((is_current(&world, &mut trader), line.whole_blocks()), (false, 0));
+}
+
+#[test]
+fn each_block_is_sure_at_once_beside_lapsed_providers_and_asks_nothing_of_monitors() {
+    let (mut world, mut trader) = missed(false, 20);
+    let mut line = Line::to([Provider::honest(), failing(), failing()]).monitored();
+    pass(&mut line, &world, &mut trader, &[0], 46);
+    for _ in 0..20 {
+        world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+        world.mine(1);
+        trader.skip(&world);
+        pass(&mut line, &world, &mut trader, &[0], 1);
+        assert!(is_current(&world, &mut trader));
+    }
+    assert!(line.whole_blocks() == 0 && line.providers.iter().all(|it| !it.is_doubted));
+}
+
+#[test]
+fn a_wallet_that_relays_bring_no_root_has_the_node_ask_for_it_and_reads_no_block() {
+    let (world, mut trader) = missed(false, 20);
+    let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
+    pass(&mut line, &world, &mut trader, &[0, 1], 49);
+    assert!(has_found_all(&world, &mut trader) && !line.providers[2].is_doubted);
+    pass(&mut line, &world, &mut trader, &[0, 1], 2);
+    assert!(!is_current(&world, &mut trader) && line.providers[2].is_doubted);
+    assert_eq!(line.whole_blocks(), 0);
+}
+
+#[test]
+fn the_sure_block_outlives_a_restart_and_no_fork() {
+    let (mut world, mut trader) = missed(false, 20);
+    let roster = || Line::to([Provider::honest(), Provider::honest(), failing()]);
+    pass(&mut roster().monitored(), &world, &mut trader, &[0, 1], 46);
+    trader.wallet.keep_place();
+    trader.save();
+    trader.restart(&world);
+    let (mut line, fork) = (roster(), world.height() - 3);
+    line.is_metered = true;
+    pass(&mut line, &world, &mut trader, &[0, 1], 50);
+    assert!(is_current(&world, &mut trader));
+    world.reorganise(3, Vec::new());
+    trader.skip(&world);
+    pass(&mut line, &world, &mut trader, &[0, 1], 50);
+    assert_eq!(trader.balance(&world).coin.block.height, fork);
 }

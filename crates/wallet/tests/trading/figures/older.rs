@@ -216,7 +216,7 @@ fn helpers_without_older_parts_answer_for_a_provider_that_no_step_reaches() {
 #[test]
 fn a_provider_that_returns_is_awaited_for_older_blocks_and_costs_no_search() {
     let (world, mut found) = restored_after(1_100);
-    let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
+    let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]).monitored();
     pass(&mut line, &world, &mut found, &[0, 1], 60);
     assert!(is_current(&world, &mut found));
     found.save();

@@ -81,7 +81,7 @@ fn misled(is_older: bool) -> (World, Trader, Line) {
     assert_eq!(total(&world, &mut trader), Some(0));
     trader.save();
     trader.restart(&world);
-    assert_eq!(trader.balance(&world).coin.unheard_providers, 1, "the total is called unsure");
+    assert_eq!(trader.balance(&world).coin.unheard_providers, 1, "the pin is not its word");
     line.begin_anew();
     (world, trader, line)
 }

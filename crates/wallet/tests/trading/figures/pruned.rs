@@ -13,15 +13,17 @@ use crate::reach::{is_coin_right, paid_unseen, token_total};
 use crate::trader::{COIN, TOKENS, Trader, market, sell, send};
 use crate::world::World;
 
-/// Only the last provider has the older blocks. Its word alone makes no total, and that of monitors who have
-/// computed its root does.
+/// Only the last provider has the older blocks, and it is stuck. Its word alone makes no total. That of monitors who
+/// have computed its root makes one for its last block.
 #[track_caller]
 fn assert_total_needs_only_monitors(line: &mut Line, world: &World, trader: &mut Trader) {
-    assert!(has_found_all(world, trader) && !is_current(world, trader));
-    line.false_monitors_root = line.providers[2].roots.first().copied();
-    line.has_monitors = true;
+    let root = line.providers[2].roots[0];
+    assert!(has_found_all(world, trader));
+    assert!(trader.balance(world).coin.block.height < root.block.height);
+    (line.has_monitors, line.false_monitors_root) = (true, Some(root));
     pass(line, world, trader, ALL, 15);
-    assert!(is_current(world, trader));
+    let coin = trader.balance(world).coin;
+    assert_eq!((coin.block, coin.unknown), (root.block, None));
 }
 
 #[test]
@@ -311,7 +313,7 @@ fn a_pruned_provider_is_asked_for_the_spend_of_an_old_coin_that_is_found_late() 
         }
         line.providers[2] = Provider::frozen(&world, 50);
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 70);
-        assert!(is_current(&world, &mut trader));
+        assert_total_needs_only_monitors(&mut line, &world, &mut trader);
         assert_eq!(trader.items().len(), 2);
     }
 }

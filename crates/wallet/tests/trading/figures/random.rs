@@ -1,4 +1,4 @@
-//! Drawn liars, outages, forks, absences and restarts. Every total must be the chain's, while the node hears one
+//! Drawn liars, outages, forks, absences and restarts. Every total must be the chain's, while the roster has one
 //! honest provider, and the search must end once the faults have.
 
 use std::collections::BTreeSet;
@@ -57,7 +57,7 @@ impl<D: FnMut(u32) -> u32> Game<D> {
         let (mask, height) = ((self.draw)(1 << 30), self.world.height());
         let is_hit = move |height: u32| mask >> (height % 30) & 1 == 1;
         let own = self.trader.wallet.watched_scripts()[0];
-        // A liar that is unheard itself would make every total unsure.
+        // A liar that is unheard itself would hold most totals.
         let liar = match (self.draw)(if self.is_excusable { 4 } else { 11 }) {
             0 => Provider::hiding(),
             1 | 2 => Provider::lying(move |height, it| it.retain(|_| is_hit(height))),
@@ -204,7 +204,7 @@ impl<D: FnMut(u32) -> u32> Game<D> {
     fn pass(&mut self, seconds: u32) {
         let (truth, shown, seed) =
             (Truth::of(&self.world, &self.trader), self.world.shown(), self.seed);
-        let is_excusable = self.is_excusable;
+        let has_pin = self.line.pin.is_some();
         let scripts = self.deposit_scripts(&CUSTOMERS[..self.opened]);
         let deposits = Truth::at(&self.world, &scripts, shown.block());
         for _ in 0..seconds {
@@ -220,7 +220,7 @@ impl<D: FnMut(u32) -> u32> Game<D> {
                 );
                 assert_eq!(shown.contains(coin.block), Some(true), "seed {seed}");
                 let held = truth.holdings(coin.block.height).1;
-                let is_excused = is_excusable && coin.unheard_providers > 0;
+                let is_excused = has_pin && coin.unheard_providers > 0;
                 let is_right = coin.total.is_none_or(|it| it == held);
                 assert!(is_right || is_excused, "seed {seed}: {held:?}, {coin:?}");
             });
@@ -234,7 +234,7 @@ fn every_total_is_the_chains_among_drawn_liars_outages_forks_and_restarts() {
 }
 
 #[test]
-fn every_wrong_total_is_called_unsure_whatever_excuses_the_honest_provider() {
+fn only_a_false_pin_makes_a_total_wrong_whatever_excuses_the_honest_provider() {
     play(Variant::Excusable);
 }
 

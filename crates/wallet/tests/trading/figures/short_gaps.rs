@@ -54,7 +54,7 @@ fn a_new_outage_holds_a_total_for_three_seconds_and_lets_liars_hide_nothing() {
 #[test]
 fn a_nap_beside_a_provider_that_was_down_before_it_waits_three_seconds() {
     let (mut world, mut trader) = missed(false, 20);
-    let roster = || Line::to([Provider::honest(), Provider::honest(), failing()]);
+    let roster = || Line::to([Provider::honest(), Provider::honest(), failing()]).monitored();
     pass(&mut roster(), &world, &mut trader, &[0, 1], 50);
     world.mine(3);
     let mut line = roster();
@@ -65,7 +65,7 @@ fn a_nap_beside_a_provider_that_was_down_before_it_waits_three_seconds() {
 #[test]
 fn no_block_is_read_at_once_on_a_metered_line_or_after_twelve_in_an_hour() {
     let (mut world, mut trader, mut line) = following(Provider::honest);
-    line.is_metered = true;
+    (line.is_metered, line.has_monitors) = (true, true);
     assert_eq!(wait_for_block(&mut line, &mut world, &mut trader, &[0, 1]), 45);
     assert_eq!(line.whole_blocks(), 0);
 

@@ -21,7 +21,7 @@ fn liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away() {
             let mut line = Line::to([Provider::hiding(), Provider::hiding(), honest]);
             pass(&mut line, &world, &mut trader, heard, seconds);
             let whole = trader.wallet.history(None, 1, false).incomplete_from.unwrap() - 1;
-            let cut = format!(",,cut,,,,,,{whole},,,,,,,,,,,\n");
+            let cut = format!(",,cut,,,,incomplete,,{whole},,,,,,,,,,,\n");
             assert!(trader.wallet.csv().ok().is_none_or(|it| it.ends_with(&cut)));
 
             // A restart forgets none of that.
@@ -38,7 +38,7 @@ fn liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away() {
 #[test]
 fn a_dead_provider_holds_the_total_back_for_45_seconds_and_is_searched_when_it_returns() {
     let (world, mut trader) = missed(false, 20);
-    let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
+    let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]).monitored();
     pass(&mut line, &world, &mut trader, &[0, 1], 44);
     assert!(!is_current(&world, &mut trader));
     pass(&mut line, &world, &mut trader, &[0, 1], 2);
@@ -245,7 +245,7 @@ fn no_figure_is_wrong_while_most_providers_are_unheard() {
     assert_eq!(history.incomplete_from, Some(coin.block.height + 1));
     assert_eq!(line.whole_blocks(), 0);
 
-    let cut = format!(",,cut,,,,,,{},,,,,,,,,,,\n", coin.block.height);
+    let cut = format!(",,cut,,,,incomplete,,{},,,,,,,,,,,\n", coin.block.height);
     assert!(trader.wallet.csv().unwrap().ends_with(&cut));
     let tax = |to| TaxPeriod { to, ..TaxPeriod::default() }.csv(&trader.wallet, &world.shown());
     let refusal = tax(None).unwrap_err().to_string();
@@ -253,10 +253,10 @@ fn no_figure_is_wrong_while_most_providers_are_unheard() {
     let gauges = trader.wallet.gauges(&world.shown()).unwrap();
     let gauge = |name| gauges.iter().find(|it| it.0 == name).unwrap().2;
     assert_eq!((gauge("coin"), gauge("search_lag_blocks")), (coin.total.unwrap().0 as f64, 1.0));
+    assert_eq!(gauge("incomplete"), 1.0);
 }
 
 #[test]
-#[should_panic(expected = "open bug hidden-deposit-total-has-no-caveat")]
 fn no_total_is_wrong_while_the_only_honest_provider_is_unheard() {
     let (world, mut trader) = missed(false, 20);
     let mut line = Line::to([Provider::hiding(), Provider::hiding(), failing()]);
@@ -266,7 +266,7 @@ fn no_total_is_wrong_while_the_only_honest_provider_is_unheard() {
     }
     let coin = trader.balance(&world).coin;
     let held = Truth::of(&world, &trader).holdings(coin.block.height).1;
-    assert!(coin.total.is_none_or(|it| it == held), "open bug hidden-deposit-total-has-no-caveat");
+    assert!(coin.total.is_none_or(|it| it == held));
 }
 
 #[test]
@@ -321,7 +321,7 @@ fn a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_other
         world.mine(5);
         trader.observe(&world, &world.shown());
         let honest = Provider { delay: 8 * SECOND, is_reported: true, ..behind };
-        let mut line = Line::to([other(), other(), honest]);
+        let mut line = Line::to([other(), other(), honest]).monitored();
         pass(&mut line, &world, &mut trader, &[0, 1, 2], 35);
         assert!(Some(trader.balance(&world).coin.block.height) >= stuck_at);
         // Those that were caught hiding the deposit vouch for no later block.

@@ -164,7 +164,7 @@ fn a_provider_that_joins_or_returns_has_no_long_past_read_whole() {
 
 #[test]
 fn a_provider_that_returns_after_naps_nights_forks_and_restarts_costs_no_search() {
-    let roster = |third| Line::to([Provider::honest(), Provider::honest(), third]);
+    let roster = |third| Line::to([Provider::honest(), Provider::honest(), third]).monitored();
     let (mut world, mut trader) = long_past(&mut roster(failing()));
     for (turn, blocks) in [1, 3, 40, 7, 300, 1, 1, 29, 700, 12, 2].into_iter().enumerate() {
         world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
