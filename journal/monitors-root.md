@@ -27,7 +27,7 @@ The guess that it gives liars nothing more was wrong in two ways. They [could ge
 
 It says something of the chain and nothing of any provider, so it does not matter what a liar has shown the monitors. That deleted the hand-over with its two messages, and the flag `lacking` from the wire and the search.
 
-The word *unproved* stays. A root speaks of no later block, so without it a liar that never opens its root would send each wallet in use to the monitors at every block. A provider that signs no root at all still does that, with one datagram to each monitor.
+The word *unproved* stays. A root speaks of no later block, so without it a liar that never opens its root would send each wallet in use to the monitors at every block. A provider that signs no root at all did that too, with one datagram to each monitor, until [relays brought the root](last-sure-block.md#the-second-step).
 An honest builder does not, since its own root has the new blocks.
 
 A monitor can't start from the release's pin. The tables that later merge across the pinned block need the pinned entries, and no host serves those whole. It therefore keeps what a provider does, at 12.6 KB for each of the lab's blocks.

@@ -1,5 +1,6 @@
 //! Honest providers that few can call, and what monitors make of roots.
 
+use std::net::{TcpListener, UdpSocket};
 use std::time::{Duration, Instant};
 
 use kestrel_basechain::Order;
@@ -9,6 +10,7 @@ use kestrel_provider::start_monitor;
 use kestrel_scenario::Lie;
 use kestrel_store::MemoryDisk;
 use kestrel_traffic::Load;
+use kestrel_wallet::api::Balance;
 use serde_json::{Value, json};
 
 use crate::bench::{ANY_PORT, Bench, LOAD, call, eventually, key, listed, rpc};
@@ -127,5 +129,39 @@ fn the_monitors_own_index_ends_a_restores_wait_for_a_provider_that_signs_no_root
     let copy = Trader::start(&bench, "copy", &MemoryDisk::new());
     copy.ok("/restore", words());
     let coin = copy.expect(|balance| balance.coin.total.is_some_and(|it| it != 0.into())).coin;
+    assert_eq!((coin.total, coin.unheard_providers), (Some((COIN / 100).into()), 1));
+}
+
+#[test]
+fn the_swarm_brings_the_monitors_root_to_a_wallet_that_cannot_call_them() {
+    let mut bench = Bench::new(3);
+    // The roster lists the monitors at a socket that answers nothing.
+    let deaf = UdpSocket::bind(ANY_PORT).unwrap();
+    let _unaccepted = TcpListener::bind(deaf.local_addr().unwrap());
+    bench.network.roster.monitors.extend([10, 11].map(|number| kestrel_network::Monitor {
+        addresses: vec![deaf.local_addr().unwrap().into()],
+        ..listed(number)
+    }));
+    let _honest = [0, 1].map(|number| bench.provider(number));
+    let dying = bench.provider(2);
+    let payer = Trader::funded(&bench, "payer", &MemoryDisk::new(), "");
+    let payee = Trader::start(&bench, "payee", &MemoryDisk::new());
+    payee.ok("/restore", words());
+    payee.expect(|balance| balance.coin.total.is_some());
+    drop(dying);
+    pay(&payer, &payee, COIN / 100);
+    // The wallet reads no gap so long.
+    bench.mine(Order::extend(20, Load::EMPTY));
+    let held = eventually(|| {
+        let balance = serde_json::from_value::<Balance>(payee.get("/balance")).ok();
+        let found = balance.filter(|it| it.coin.found_at == Some(bench.tip()));
+        found.ok_or("the dead provider has not lapsed".into())
+    });
+    assert_ne!(held.coin.block, bench.tip());
+    let _monitors = [10, 11].map(|number| {
+        let config = Config { listen: Some(ANY_PORT), ..bench.config(&format!("m{number}")) };
+        bench.listening(|| start_monitor(config, key(number), None, bench.hooks()).unwrap())
+    });
+    let coin = payee.balance().coin;
     assert_eq!((coin.total, coin.unheard_providers), (Some((COIN / 100).into()), 1));
 }
