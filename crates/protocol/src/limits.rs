@@ -429,6 +429,8 @@ pub(crate) const LEAST_CALL_WINDOW: usize = 2 * ANSWER_PART_BYTES;
 pub(crate) const CALLS_TIME: Duration = secs(1);
 /// This many calls share that, so that the line does not stand idle for a callee that is silent or slow.
 pub(crate) const CALLS_AT_ONCE: usize = 4;
+/// However patient its service is, a call that is this far behind leaves its room to others.
+pub(crate) const CALL_HOLDS_ROOM_FOR: Duration = secs(2);
 /// An answer's bytes count as progress up to this many times the caller's guess.
 pub(crate) const GUESS_MARGIN: usize = 4;
 /// A callee has the time of this many bytes beyond its patience.

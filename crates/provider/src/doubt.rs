@@ -6,7 +6,7 @@ use bitcoin::hashes::Hash;
 use bytes::Bytes;
 use kestrel_chain::{BlockHash, BlockId, Chain, is_exact_copy};
 use kestrel_node::{Handle, Mail, Mailbox, Setup, blocking};
-use kestrel_protocol::{Callee, Event, ProviderId, Service};
+use kestrel_protocol::{Callee, Event, ProviderId, Service, Terms};
 use tokio::task::JoinSet;
 
 use crate::{BaseNode, RpcError, Submitted};
@@ -113,7 +113,9 @@ impl Judge {
             let (handle, hash) =
                 (self.handle.clone(), Bytes::copy_from_slice(block.hash.as_byte_array()));
             copies.spawn(async move {
-                handle.ask(Callee::Provider(signer), Service::Blocks, hash).await
+                handle
+                    .call(Callee::Provider(signer), Service::Blocks, hash, Terms::SMALL, || ())
+                    .await
             });
         }
         while let Some(copy) = copies.join_next().await {

@@ -160,6 +160,19 @@ fn a_host_cannot_sit_on_one_call_behind_those_that_it_answers() {
 }
 
 #[test]
+fn hosts_that_stall_in_their_answers_hold_up_no_prompt_call_and_no_other_for_long() {
+    for (terms, within) in [(Terms::SMALL, SECOND), (bulk(1_000_000), 4 * SECOND)] {
+        let mut hosts = [Trickles(8_000); 9];
+        hosts[0] = Honest;
+        let mut line = Line::new(FASTEST, 0.0, &hosts, 0);
+        (1..9).for_each(|host| _ = line.ask(host, 4_000_000, Terms::SMALL));
+        assert!(line.next_event(SECOND).is_none());
+        let (_, is_whole, takes) = one_call(&mut line, 1_000_000, terms);
+        assert!(is_whole && takes < within, "{terms:?}: {takes:?}");
+    }
+}
+
+#[test]
 fn a_withdrawal_stops_the_rest_of_an_answer() {
     let mut line = Line::new(SLOWEST, 0.0, &[Honest], 0);
     let call = line.ask(0, 2_000_000, Terms { patience: Duration::MAX, ..bulk(1_000) });

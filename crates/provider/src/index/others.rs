@@ -10,7 +10,7 @@ use kestrel_chain::BlockId;
 use kestrel_index::{Piece, Work};
 use kestrel_messages::query::{self, Answer, Query};
 use kestrel_node::{Handle, Setup, blocking};
-use kestrel_protocol::{Callee, ProviderId, Service};
+use kestrel_protocol::{Callee, ProviderId, Service, Terms};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -138,7 +138,8 @@ pub async fn fetch(handle: &Handle, block: BlockId, signers: &[ProviderId]) -> O
         if let Some(&signer) = signers.next() {
             let (handle, body) = (handle.clone(), query::encode(&Query::Block(block.hash)).into());
             calls.spawn(async move {
-                let answer = handle.ask(Callee::Provider(signer), Service::Wallet, body).await?;
+                let to = Callee::Provider(signer);
+                let answer = handle.call(to, Service::Wallet, body, Terms::SMALL, || ()).await?;
                 let Answer::Block(raw) = query::decode(&answer)? else { return None };
                 blocking(move || piece_of(block, &raw)).await
             });

@@ -60,6 +60,8 @@ pub async fn fetch(
 ) -> kestrel_store::Result<()> {
     let ((words, mut heard), mut peers) = (mpsc::unbounded_channel(), handle.peers());
     let mut calls = Calls { open: BTreeMap::new(), records: BTreeMap::new(), words };
+    // False pieces must not keep the replay off the line.
+    let mut true_less_false = 0i64;
     loop {
         let wanted;
         (wanted, download) =
@@ -68,7 +70,8 @@ pub async fn fetch(
             return Ok(());
         }
         let is_awaited = ledger_height(handle).is_some_and(|height| height < goal);
-        let urgency = if is_awaited { Urgency::Newest } else { Urgency::Bulk };
+        let urgency =
+            if is_awaited && true_less_false >= 0 { Urgency::Newest } else { Urgency::Bulk };
         calls.ask(handle, &download, &wanted, urgency);
         let rested_at = calls.records.values().filter_map(|record| record.rests_until).min();
         let (source, piece, word) = tokio::select! {
@@ -83,7 +86,9 @@ pub async fn fetch(
             continue;
         };
         calls.open.remove(&(source, piece));
-        match bytes.map(|bytes| download.accept(piece, bytes)) {
+        let is_true = bytes.map(|bytes| download.accept(piece, bytes));
+        true_less_false += is_true.map_or(0, |is_true| if is_true { 1 } else { -1 });
+        match is_true {
             Some(true) => *record = Record { rests_until: record.rests_until, ..Record::default() },
             Some(false) => {
                 if let Source::Relay(peer) = source {

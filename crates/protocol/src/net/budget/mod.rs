@@ -161,11 +161,17 @@ impl Budget {
         }
     }
 
-    /// Bytes have come of a snapshot that will make the history below it needless. History gets no room while
-    /// those take a third of the line, so a snapshot that is withheld or trickles holds up no replay.
+    /// A piece has come of a snapshot that will make the history below it needless. History gets no room while
+    /// such pieces take a quarter of the line, so a snapshot that is withheld or trickles holds up no replay.
     pub fn hold_history(&mut self, now: Duration, bytes: usize) {
-        let until = self.history_held_until.max(now) + self.time_for(3 * bytes);
-        self.history_held_until = until.min(now + BUDGET_TIME);
+        let earned = self.time_for(4 * bytes);
+        // Pieces that share the line end together, and must hold it until the next few do.
+        let until = (self.history_held_until.max(now) + earned).min(now + 3 * earned);
+        self.history_held_until = self.history_held_until.max(until);
+    }
+
+    pub fn release_history(&mut self) {
+        self.history_held_until = Duration::ZERO;
     }
 
     /// Bytes have come that answer a request which was withdrawn.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use super::MAX_BODY_BYTES;
 use crate::limits::{
-    CALL_TIMEOUT, CALLS_TIME, GUESS_MARGIN, LEAST_CALL_WINDOW, LEAST_PACE, SLOWEST_LINE,
-    TIMED_ANSWER_BYTES,
+    CALL_HOLDS_ROOM_FOR, CALL_TIMEOUT, CALLS_TIME, GUESS_MARGIN, LEAST_CALL_WINDOW, LEAST_PACE,
+    SLOWEST_LINE, TIMED_ANSWER_BYTES,
 };
 use crate::net::budget::{Budget, time_at};
 use crate::{Callee, PeerId, Service, Terms, Urgency};
@@ -70,6 +70,11 @@ impl Call {
         self.terms.urgency == Urgency::Prompt
     }
 
+    /// Whether it is for a piece of a snapshot that the ledger waits for.
+    pub fn outruns_replay(&self) -> bool {
+        self.service == Service::Snapshot && self.terms.urgency == Urgency::Newest
+    }
+
     pub fn takes_place(&self) -> bool {
         matches!(self.stage, Stage::Sent | Stage::Withdrawn)
     }
@@ -111,7 +116,7 @@ impl Call {
     }
 
     /// Whether what has come is not far more than the caller expected.
-    pub fn is_within_guess(&self) -> bool {
+    fn is_within_guess(&self) -> bool {
         self.received() <= self.terms.bytes.saturating_mul(GUESS_MARGIN)
     }
 
@@ -202,11 +207,20 @@ impl Call {
 
     /// When the callee will have used up its patience, if no more comes.
     pub fn late_at(&self, budget: &Budget) -> Duration {
+        self.due_at(budget).saturating_add(self.terms.patience)
+    }
+
+    /// What the callee owes takes up room until then.
+    pub fn holds_room_until(&self, budget: &Budget) -> Duration {
+        self.due_at(budget).saturating_add(self.terms.patience.min(CALL_HOLDS_ROOM_FOR))
+    }
+
+    fn due_at(&self, budget: &Budget) -> Duration {
         let Some(paid_until) = self.paid_until else { return Duration::MAX };
         // Progress shows only once a part is whole.
         let part = self.terms.bytes.min(TIMED_ANSWER_BYTES);
-        let shows = time_at(budget.rate().min(SLOWEST_LINE), part);
-        (budget.overdue_from(paid_until) + shows).saturating_add(self.terms.patience)
+        let shows = time_at(budget.rate().min(SLOWEST_LINE), part).max(budget.handshake_time());
+        budget.overdue_from(paid_until) + shows
     }
 
     pub fn fails_at(&self, budget: &Budget) -> Duration {

@@ -94,15 +94,17 @@ impl Calls {
     ///
     /// A heartbeat or a short answer waits behind all that its sender was asked for before. So each urgency has only
     /// a short time of the line, less what more urgent calls take, and bulk must also find room in the budget.
+    /// A prompt call goes only by its own callee's pace, so that no other callee can hold it up.
     pub(super) fn room_for(&self, out: &Outbox, id: u64) -> usize {
         let (call, budget) = (&self[id], &out.budget);
-        if call.is_prompt() && call.length().is_none() {
-            return PROMPT_CALL_WINDOW;
+        if call.is_prompt() {
+            return if call.length().is_none() { PROMPT_CALL_WINDOW } else { usize::MAX };
         }
-        let (mut owed, mut unbegun) = (0, 0);
+        let (mut owed, mut unbegun, mut is_alone) = (0, 0, true);
         for other in self.open.values().filter(|it| it.terms.urgency <= call.terms.urgency) {
-            if other.owed() > 0 && out.now < other.late_at(budget) {
+            if other.owed() > 0 && out.now < other.holds_room_until(budget) {
                 owed += other.owed();
+                is_alone &= other.terms.urgency != call.terms.urgency;
                 unbegun += if other.length().is_none() { other.owed() } else { 0 };
             }
         }
@@ -112,7 +114,12 @@ impl Calls {
         if call.terms.urgency == Urgency::Bulk {
             room = room.min(budget.room(out.now, Class::Calls).saturating_sub(unbegun));
         }
-        if room == 0 { 0 } else { room.min(whole / CALLS_AT_ONCE).max(LEAST_CALL_WINDOW) }
+        // Slow peers can make a fast line look full, and only a request to another shows that it is not.
+        match room {
+            _ if is_alone => whole / CALLS_AT_ONCE,
+            0 => 0,
+            room => room.clamp(LEAST_CALL_WINDOW, whole / CALLS_AT_ONCE),
+        }
     }
 
     /// Sends the question if there is room, and the callee would not refuse it as one too many.
@@ -206,12 +213,6 @@ impl Calls {
             self.abandon(out, id);
             return Some(service);
         }
-        if service == Service::Snapshot
-            && call.terms.urgency == Urgency::Newest
-            && call.is_within_guess()
-        {
-            out.budget.hold_history(out.now, bytes.len());
-        }
         let whole = call.take_whole();
         self.on_delivery(out, peer, id, bytes.len());
         match whole {
@@ -244,6 +245,13 @@ impl Calls {
         let Some(call) = self.open.remove(&id) else { return };
         self.order.retain(|other| *other != id);
         call.peer.into_iter().for_each(|peer| self.report_debt(out, peer));
+        if call.outruns_replay() {
+            match &body {
+                _ if !self.open.values().any(Call::outruns_replay) => out.budget.release_history(),
+                Some(piece) => out.budget.hold_history(out.now, piece.len().min(call.terms.bytes)),
+                None => {}
+            }
+        }
         if !matches!(call.stage, Stage::Withdrawn) {
             out.event(Event::Answered { call: id, body });
         }
@@ -282,7 +290,12 @@ impl Calls {
     pub(super) fn set_alarm(&mut self, out: &Outbox) {
         let times = self.open.values().flat_map(|call| {
             let held_until = call.held_until().unwrap_or(Duration::MAX);
-            [call.late_at(&out.budget), call.fails_at(&out.budget), held_until]
+            [
+                call.holds_room_until(&out.budget),
+                call.late_at(&out.budget),
+                call.fails_at(&out.budget),
+                held_until,
+            ]
         });
         let room_at = out.budget.room_at(out.now, Class::Calls);
         self.alarm = Alarm::silent();
