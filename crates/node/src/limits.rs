@@ -47,7 +47,7 @@ pub const TCP_HEAD_START: Duration = Duration::from_secs(4);
 pub const TCP_FIRST_FOR: std::ops::RangeInclusive<Duration> =
     Duration::from_secs(120)..=Duration::from_secs(1_800);
 /// For this long after TCP has proved no quicker, UDP is not blamed for the line's speed.
-pub const SLOW_LINE_FOR: Duration = Duration::from_secs(1_800);
+pub const SLOW_LINE_FOR: Duration = Duration::from_secs(600);
 /// A test of TCP takes so many handshakes. Each has three round trips, one more than it needs, and this for the hosts' work.
 pub const PROMPT_HANDSHAKES: usize = 3;
 pub const HANDSHAKE_WORK: Duration = Duration::from_millis(100);
@@ -57,6 +57,8 @@ pub const DELIVERY_POLL: Duration = Duration::from_millis(250);
 pub const DELIVERED_BYTES: u64 = 128 << 10;
 /// The least time between two tests of TCP beside one stalled QUIC connection.
 pub const TCP_TEST_INTERVAL: Duration = Duration::from_secs(5);
+/// The same for all connections together, while UDP is not dead and the last test has not passed.
+pub const TCP_TEST_PAUSE: Duration = Duration::from_secs(2);
 /// What fits the 1,280 bytes that every IPv6 path must carry. Some tunnels drop larger packets silently.
 pub const TCP_SEGMENT_BYTES: u32 = 1_220;
 /// A dial gives up on a name's first look-up a little before the machine gives up on the dial, so that

@@ -5,12 +5,13 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::fallbacks::OWN_FAULT_FROM;
-use crate::limits::{SLOW_LINE_FOR, TCP_FIRST_FOR, TCP_TEST_INTERVAL};
+use crate::limits::{SLOW_LINE_FOR, TCP_FIRST_FOR, TCP_TEST_PAUSE};
 
 /// Rates are measured over this time.
 const STEP: Duration = Duration::from_secs(1);
@@ -19,8 +20,10 @@ const DEAD_RATE: f64 = 4_000.0;
 /// TCP wins a trial in a step that brings twice as much as UDP did, and this much more. The repair of one loss can
 /// release that at once.
 const BURST_BYTES: f64 = 32_000.0;
-/// It loses after this many steps in which it had work, and added little.
+/// It loses after this many steps in which it had work, and the line brought about as much as before. Beside a
+/// throttle it would add to UDP's bytes, and on a full line it takes their place.
 const EVEN_STEPS: u32 = 4;
+const EVEN: Range<f64> = 0.5..1.2;
 
 /// The bytes that have come so far.
 #[derive(Clone, Copy)]
@@ -46,8 +49,8 @@ pub struct Undelivered {
     /// What the line brought in the trial that TCP lost, and until when that counts.
     slow_line: Option<(f64, Instant)>,
     step: Option<(Instant, Received)>,
-    /// In the last step.
-    udp_rate: f64,
+    /// In the last steps, newest first. After heavy loss, all of a line's flows may be silent for one or two.
+    udp_rates: [f64; 3],
     next_test: Option<Instant>,
 }
 
@@ -65,18 +68,23 @@ impl Undelivered {
         self.addresses.iter().filter(move |(_, until)| now < *until).map(|(address, _)| *address)
     }
 
+    fn udp_rate(&self) -> f64 {
+        self.udp_rates.into_iter().fold(0.0, f64::max)
+    }
+
     /// Whether the line may have room, so that a stall may be QUIC's fault.
     fn may_blame(&self, now: Instant) -> bool {
-        let fills_line = |(rate, until)| now < until && self.udp_rate >= rate / 4.0;
-        self.udp_rate < DEAD_RATE || self.trial.is_none() && !self.slow_line.is_some_and(fills_line)
+        let fills_line = |(rate, until)| now < until && self.udp_rate() >= rate / 4.0;
+        self.udp_rate() < DEAD_RATE
+            || self.trial.is_none() && !self.slow_line.is_some_and(fills_line)
     }
 
     /// Whether TCP may be tested beside a stalled connection now. A line that may be full gets one test at a time.
     pub fn begins_test(&mut self, now: Instant) -> bool {
-        let is_due = self.udp_rate < DEAD_RATE || self.next_test.is_none_or(|at| now >= at);
+        let is_due = self.udp_rate() < DEAD_RATE || self.next_test.is_none_or(|at| now >= at);
         let begins = is_due && self.may_blame(now);
         if begins {
-            self.next_test = Some(now + TCP_TEST_INTERVAL);
+            self.next_test = Some(now + TCP_TEST_PAUSE);
         }
         begins
     }
@@ -101,7 +109,7 @@ impl Undelivered {
         if !was_failing && self.is_udp_failing(now) {
             tracing::info!("this network seems to drop or throttle UDP, so the node turns to TCP");
             self.turns += 1;
-            let udp_rate = self.udp_rate;
+            let udp_rate = self.udp_rate();
             self.trial = (udp_rate >= DEAD_RATE).then_some(Trial { udp_rate, even_steps: 0 });
         }
         true
@@ -116,10 +124,11 @@ impl Undelivered {
         let Some((began, before)) = self.step.replace((now, received)) else { return };
         let rate = |new: u64, old| new.saturating_sub(old) as f64 / (now - began).as_secs_f64();
         let all = rate(received.all, before.all);
-        self.udp_rate = rate(received.by_quic, before.by_quic);
+        let by_quic = rate(received.by_quic, before.by_quic);
+        self.udp_rates = [by_quic, self.udp_rates[0], self.udp_rates[1]];
         let Some(Trial { udp_rate, even_steps }) = self.trial.take() else { return };
-        let had_work = all >= udp_rate / 2.0 && all - self.udp_rate >= udp_rate / 8.0;
-        let even_steps = even_steps + u32::from(had_work);
+        let had_work = all - by_quic >= DEAD_RATE.max(udp_rate / 4.0);
+        let even_steps = even_steps + u32::from(had_work && EVEN.contains(&(all / udp_rate)));
         if all > 2.0 * udp_rate + BURST_BYTES || !self.is_udp_failing(now) {
             return;
         }
@@ -183,16 +192,18 @@ mod tests {
         assert!(!line.blames(3));
         line.pass(4, 10_000, 6_000);
         assert!(!line.has_turned() && !line.record.prefers_tcp(line.now, host(2)));
-        line.pass(600, 9_000, 0);
+        line.pass(300, 9_000, 0);
+        line.pass(2, 0, 0);
         assert!(!line.record.begins_test(line.now) && !line.blames(3));
-        line.pass(1, 500, 0);
+        line.pass(3, 500, 0);
         assert!(line.record.begins_test(line.now) && line.blames(3), "UDP has died since");
     }
 
     #[test]
     fn a_throttle_is_blamed_for_the_other_connections_once_tcp_has_been_quicker() {
         let mut line = Line::turned(12_000);
-        line.pass(10, 12_000, 300);
+        line.pass(10, 12_000, 5_000);
+        line.pass(10, 6_000, 2_000);
         assert!(line.has_turned() && !line.blames(3));
         line.pass(1, 12_000, 100_000);
         line.pass(10, 12_000, 6_000);
