@@ -136,7 +136,13 @@ impl Tcp {
         let _ = socket2::SockRef::from(&socket).set_tcp_mss(crate::limits::TCP_SEGMENT_BYTES);
         let socket = socket.connect(address).await?;
         Self::tune(&socket)?;
+        Self::repeat_briskly(&socket);
         Ok(socket)
+    }
+
+    /// A host that the whole fleet calls must not do this for its callers, since a crowd has to back off.
+    pub(crate) fn repeat_briskly<'a>(socket: impl Into<socket2::SockRef<'a>>) {
+        let _ = crate::platform::limit_back_off(socket.into(), crate::limits::LONGEST_TCP_TIMEOUT);
     }
 
     /// The node joins its small writes itself, so the kernel should send at once and queue little.

@@ -39,6 +39,25 @@ pub fn limit_unsent(_: &TcpStream, _: u32) -> std::io::Result<()> {
     Ok(())
 }
 
+/// Bounds TCP's back-off, which on a lossy line leaves a flow silent for tens of seconds. It needs Linux 6.15.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+pub fn limit_back_off(socket: socket2::SockRef, longest: Duration) -> std::io::Result<()> {
+    use std::os::fd::AsRawFd;
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    let (socket, ms) = (socket.as_raw_fd(), longest.as_millis() as libc::c_int);
+    let (value, size) = ((&raw const ms).cast(), size_of_val(&ms) as libc::socklen_t);
+    // SAFETY: the socket is open, and the kernel only reads `size` bytes of `ms`, which is live.
+    #[expect(unsafe_code)]
+    let result =
+        unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, size) };
+    if result == 0 { Ok(()) } else { Err(std::io::Error::last_os_error()) }
+}
+
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+pub fn limit_back_off(_: socket2::SockRef, _: Duration) -> std::io::Result<()> {
+    Ok(())
+}
+
 /// Has the system drop a socket's packets whose byte at an offset, under a mask, has a value. The offset
 /// counts from the TCP or UDP header. `None` ends that.
 #[cfg(any(target_os = "linux", target_os = "android"))]

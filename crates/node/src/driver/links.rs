@@ -512,6 +512,9 @@ impl Links {
     pub fn answer(self: &Rc<Self>, peer: PeerId) {
         self.bells.add(Cause::CaughtUp(peer)).wake();
         let Some(Link::Waiting(caller)) = self.all.borrow_mut().remove(&peer) else { return };
+        if let (Caller::Tcp(caller), false) = (&caller, self.ports.expects_crowds) {
+            caller.repeat_briskly();
+        }
         let (links, origin) = (self.clone(), Origin::of(caller.address().ip()));
         let task = spawn_local(async move {
             let handshake = caller.answer(&links.ports.identity, &*links.driver.transport);

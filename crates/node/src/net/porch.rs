@@ -91,6 +91,10 @@ impl Drop for Porch {
 }
 
 impl Caller {
+    pub fn repeat_briskly(&self) {
+        self.socket.iter().for_each(Tcp::repeat_briskly);
+    }
+
     /// Joins the current runtime.
     pub fn into_socket(mut self) -> io::Result<TcpStream> {
         let socket = self.socket.take().expect("only this and the drop take it");
