@@ -88,9 +88,9 @@ The first probes rose by half, and more questions were shed. On four busy cores,
 A resting node asks only one signer in each window for a tip's header. So a chance split has up to 100 s, and not 2, in which to [hide the honest providers' work](bugs/split-hides-agreed-tip.md#what-remains). They stay noes, and an attacker who can make that split gains more by making it before the probe.
 But that is a wider way to a wrong answer, and it did not even buy promise 2.
 
-Either of these would close it, and neither was built:
+Either of these would close it:
 
-- An answer carries its tip's header if the question names another tip. That would also save the visit that each node makes for each block in a jam.
+- An answer carries its tip's header if the question names another tip. That [has since been built](the-jam.md#headers-in-an-answer), for tips that are near.
 - The vote takes a side for level with the branch while a rest has kept the node from asking for its header.
 
 ## Their other prices

@@ -19,4 +19,6 @@ The header would also have shown the honest chain's work, and a heavier header s
 In one world, an honest provider names a heavier tip and a split takes it, while two liars back an invalid branch. In the other, one liar names a made-up tip and falls silent, while two honest providers back the only chain. The rest are down in both.
 The node has the same bytes, and one liar must not stop it in the second. `one_made_up_tip_delays_a_node_by_two_blocks_and_does_not_stop_it` tests that limit.
 
+An answer now [brings the headers](../the-jam.md#headers-in-an-answer) of a tip that is at most 8 blocks above the node's target or that provider's last tip, or one block at a wake. There the window is closed, as `a_split_just_after_the_answer_to_a_probe_does_not_hide_that_providers_work` tests.
+
 Release 0.6.0 had it too, for a split within one round trip of the answer. By datagram the window is 1 to 2 s. A split just before the wake has the same result in both.

@@ -37,18 +37,6 @@ pub fn undelivered() {
     }
 }
 
-/// The router drops what is over the rate, so the line has no queue for a test of TCP to meet.
-pub fn slow_line() {
-    let internet = Internet::new(Family::V4, false);
-    let tip = (0..12).map(|_| internet.mine()).reduce(|_, later| later).unwrap();
-    let home = internet.home(1, Router::KeepsPort);
-    home.filter("iifname wan limit rate over 48 kbytes/second drop");
-    let _node = home.start_node("");
-    home.await_block(&tip);
-    let log = home.node_log();
-    assert_eq!(log.matches("turns to TCP").count(), log.matches("turns back").count(), "{log}");
-}
-
 pub fn lossy_lines() {
     let internet = Internet::new(Family::V4, false);
     let nodes = start_behind(

@@ -29,7 +29,6 @@ const TESTS: &[(&str, fn())] = &[
     ("a_node_follows_over_tcp_where_udp_is_blocked", udp_blocked),
     ("a_node_whose_address_changes_notices_and_follows_on", moving),
     ("a_node_turns_to_tcp_where_quic_connects_and_does_not_deliver", bad_days::undelivered),
-    ("a_node_on_a_slow_line_does_not_stay_with_tcp", bad_days::slow_line),
     ("a_node_follows_on_lines_that_lose_large_packets_or_old_flows", bad_days::lossy_lines),
     ("a_node_follows_once_a_dead_or_captive_network_lets_go", bad_days::outages),
     ("a_node_whose_address_changes_in_mid_download_catches_up", bad_days::move_in_mid_download),

@@ -142,7 +142,7 @@ impl Tcp {
 
     /// A host that the whole fleet calls must not do this for its callers, since a crowd has to back off.
     pub(crate) fn repeat_briskly<'a>(socket: impl Into<socket2::SockRef<'a>>) {
-        let _ = crate::platform::limit_back_off(socket.into(), crate::limits::LONGEST_TCP_TIMEOUT);
+        let _ = crate::platform::limit_back_off(socket.into(), crate::limits::LONGEST_BACK_OFF);
     }
 
     /// The node joins its small writes itself, so the kernel should send at once and queue little.

@@ -61,8 +61,8 @@ pub const TCP_TEST_INTERVAL: Duration = Duration::from_secs(5);
 pub const TCP_TEST_PAUSE: Duration = Duration::from_secs(2);
 /// What fits the 1,280 bytes that every IPv6 path must carry. Some tunnels drop larger packets silently.
 pub const TCP_SEGMENT_BYTES: u32 = 1_220;
-/// TCP sends a lost segment again within this time, where the system lets a program ask for that.
-pub const LONGEST_TCP_TIMEOUT: Duration = Duration::from_secs(1);
+/// A lasting QUIC connection that is owed an answer sends again within this time, and so does TCP where the system allows.
+pub const LONGEST_BACK_OFF: Duration = Duration::from_secs(1);
 /// A dial gives up on a name's first look-up a little before the machine gives up on the dial, so that
 /// the delay is not held against the provider.
 pub const LOOK_UP_TIMEOUT: Duration = DIAL_TIMEOUT.saturating_sub(Duration::from_secs(1));
@@ -126,8 +126,8 @@ pub const DATAGRAM_BYTES: u16 = 1_232;
 /// The bytes that a QUIC sender may have in flight: at first, and the least and the most.
 pub const INITIAL_WINDOW: u64 = 40_000;
 pub const CONGESTION_WINDOW: std::ops::RangeInclusive<u64> = 6_000..=2 << 20;
-/// The least while the path has a queue. The library sends nothing into a window of just one datagram.
-pub const CROWDED_WINDOW: u64 = 1_300;
+/// The least while the path has a queue. It lets two datagrams go, so that one can show the other's loss.
+pub const CROWDED_WINDOW: u64 = 2_500;
 /// The bytes that a QUIC peer may send beyond what this node has read. A peer that leaves a gap
 /// can make the node hold them, so visitors get little. Members are few, and are shared out.
 pub const VISITOR_WINDOW: u32 = SMALL_FRAME_BYTES as u32;

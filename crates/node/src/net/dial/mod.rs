@@ -404,6 +404,38 @@ mod tests {
         assert_eq!(began.elapsed().as_secs(), 8);
     }
 
+    /// A host whose calls take these many milliseconds, in turn.
+    struct Delayed(std::sync::Mutex<std::array::IntoIter<u64, PROMPT_HANDSHAKES>>);
+
+    impl Transport for Delayed {
+        fn dial(&self, address: SocketAddr) -> crate::Dialling {
+            let delay = Duration::from_millis(self.0.lock().unwrap().next().unwrap());
+            let (near, far) = tokio::io::duplex(1 << 16);
+            tokio::task::spawn_local(async move {
+                sleep(delay).await;
+                let _open = tls::tests::identity(1).accept(Box::new(far), address).await;
+                std::future::pending::<()>().await
+            });
+            Box::pin(async { Ok(Box::new(near) as crate::Stream) })
+        }
+
+        fn accepted(&self, socket: tokio::net::TcpStream) -> io::Result<crate::Stream> {
+            crate::Tcp.accepted(socket)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn tcp_would_serve_only_if_several_handshakes_in_a_row_are_prompt() {
+        let route =
+            Route { endpoints: vec![], keys: Keys::default(), over: Over::Either, private: true };
+        for (delays, serves) in [([200; 3], true), ([200, 200, 400], false)] {
+            let dialler = Dialler::new(Arc::new(Delayed(delays.into_iter().into())), None);
+            let limit = Duration::from_millis(300);
+            let test = dialler.would_tcp_serve(tls::tests::ADDRESS, &route, limit);
+            assert_eq!(tokio::task::LocalSet::new().run_until(test).await, serves);
+        }
+    }
+
     /// Notes each address, and refuses.
     #[derive(Default)]
     struct Recording(std::sync::Mutex<Vec<String>>);

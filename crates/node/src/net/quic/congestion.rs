@@ -3,17 +3,20 @@
 //! CUBIC gives up three tenths of its window at every loss, so 1% loss holds it to about 2 Mbit/s
 //! at 80 ms. This window follows the rate at which the path delivers instead, as BBR's does. It is
 //! never smaller than CUBIC's, or a TCP flow that fills the line's buffer would starve it.
-//! `journal/transport.md` has the alternatives and their figures.
+//! Loss together with a queue is no chance, so then the window shrinks at once to what the path holds.
+//! `journal/transport.md` and `journal/the-jam.md` have the alternatives and their figures.
 
 use std::any::Any;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory, Cubic};
 
-use crate::limits::{CONGESTION_WINDOW, DATAGRAM_BYTES, INITIAL_WINDOW};
+use crate::limits::{CONGESTION_WINDOW, CROWDED_WINDOW, DATAGRAM_BYTES, INITIAL_WINDOW};
 
 /// The window over the path's bandwidth-delay product. The surplus finds a rate that has risen,
 /// and stands in the line's buffer for half a round trip at most.
@@ -23,6 +26,8 @@ const RATE_ROUNDS: usize = 6;
 /// A round trip that is this much longer than the least shows a queue. One such sample pauses slow
 /// start, and the smoothed value ends it. That value alone would come about 80 packets too late.
 const QUEUED_RTT: f64 = 1.25;
+/// Acknowledgements can be late by nearly this much, so a shorter queue may be none.
+const SURE_QUEUE: Duration = Duration::from_millis(40);
 /// After this many busy rounds that all seem queued, the sender finds out whether they are.
 const STALE_ROUNDS: u32 = 32;
 /// Timers and schedulers are too coarse to measure a rate over less.
@@ -40,7 +45,25 @@ impl ControllerFactory for LossTolerant {
         Box::new(AtLeastCubic {
             by_rate: RateWindow::new(now),
             cubic: Cubic::new(Arc::default(), now, mtu),
+            bypass: Bypass::default(),
         })
+    }
+}
+
+/// Lets a connection send past its window. The library does that only for its own probes.
+#[derive(Clone, Default)]
+pub struct Bypass(Arc<AtomicBool>);
+
+impl Bypass {
+    pub fn of(controller: &dyn Controller) -> Option<Self> {
+        Some(controller.clone_box().into_any().downcast::<AtLeastCubic>().ok()?.bypass)
+    }
+
+    pub fn during<T>(&self, send: impl FnOnce() -> T) -> T {
+        self.0.store(true, Relaxed);
+        let sent = send();
+        self.0.store(false, Relaxed);
+        sent
     }
 }
 
@@ -54,6 +77,8 @@ struct RateWindow {
     least_rtt: Duration,
     /// Busy rounds since a round trip was last near the least.
     stale_rounds: u32,
+    /// Every packet of the last round surely waited in a queue.
+    is_queued: bool,
 }
 
 /// A round ends when a packet that was sent after it began is acknowledged.
@@ -72,9 +97,12 @@ impl Round {
         Self { began, acked: 0, lost: 0, least_rtt: Duration::MAX, app_limited }
     }
 
+    fn is_lossy(&self) -> bool {
+        self.lost as f64 > CONGESTED_LOSS * (self.acked + self.lost) as f64
+    }
+
     fn met_congestion(&self) -> bool {
-        self.lost > CHANCE_LOSSES * u64::from(DATAGRAM_BYTES)
-            && self.lost as f64 > CONGESTED_LOSS * (self.acked + self.lost) as f64
+        self.is_lossy() && self.lost > CHANCE_LOSSES * u64::from(DATAGRAM_BYTES)
     }
 }
 
@@ -97,6 +125,7 @@ impl RateWindow {
             rates: VecDeque::new(),
             least_rtt: Duration::MAX,
             stale_rounds: 0,
+            is_queued: false,
         }
     }
 
@@ -107,7 +136,8 @@ impl RateWindow {
     }
 
     fn set(&mut self, bytes: u64) {
-        self.bytes = bytes.clamp(*CONGESTION_WINDOW.start(), *CONGESTION_WINDOW.end());
+        let least = if self.is_queued { CROWDED_WINDOW } else { *CONGESTION_WINDOW.start() };
+        self.bytes = bytes.clamp(least, *CONGESTION_WINDOW.end());
     }
 
     fn best_rate(&self) -> f64 {
@@ -152,10 +182,16 @@ impl RateWindow {
         let seems_queued = self.shows_queue(round.least_rtt);
         self.stale_rounds =
             if seems_queued { self.stale_rounds + u32::from(!round.app_limited) } else { 0 };
-        if round.met_congestion() {
+        self.is_queued = seems_queued && round.least_rtt > least_rtt + SURE_QUEUE;
+        let has_overflowed = self.is_queued && round.is_lossy();
+        if has_overflowed || round.met_congestion() {
             self.in_slow_start = false;
             self.rates.clear();
-            return self.set((self.bytes as f64 * BACKOFF) as u64);
+            let (bytes, share) = match has_overflowed {
+                true => (round.acked.min(self.bytes), least_rtt.div_duration_f64(round.least_rtt)),
+                false => (self.bytes, BACKOFF),
+            };
+            return self.set((bytes as f64 * share) as u64);
         }
         let rate = round.acked as f64 / (now - round.began).max(least_rtt).as_secs_f64();
         if round.app_limited && rate <= self.best_rate() {
@@ -182,6 +218,7 @@ impl RateWindow {
 struct AtLeastCubic {
     by_rate: RateWindow,
     cubic: Cubic,
+    bypass: Bypass,
 }
 
 impl Controller for AtLeastCubic {
@@ -217,7 +254,12 @@ impl Controller for AtLeastCubic {
 
     fn window(&self) -> u64 {
         match self.by_rate.is_draining() {
-            true => self.by_rate.bytes / 2,
+            _ if self.bypass.0.load(Relaxed) => 2 * CONGESTION_WINDOW.end(),
+            true => (self.by_rate.bytes / 2).max(CROWDED_WINDOW),
+            // A TCP flow that fills the buffer loses too little to bring CUBIC this low.
+            false if self.by_rate.is_queued && self.cubic.window() < *CONGESTION_WINDOW.start() => {
+                self.by_rate.bytes
+            }
             false => self.by_rate.bytes.max(self.cubic.window()),
         }
     }

@@ -14,9 +14,11 @@ use quinn_proto::{
     TransportErrorCode, WriteError,
 };
 
+use super::congestion::Bypass;
 use crate::limits::{
     ACK_DELAY, CALLEES_DELAY, DOUBT_TIMEOUT, EARLIEST_KEEP_ALIVE, IDLE_TIMEOUT, KEEP_ALIVE,
-    QUIET_CONNECTION, SMALL_FRAME_BYTES, SPARE_KEEP_ALIVE, UNSENT_BYTES, YOUNG_CONNECTION,
+    LONGEST_BACK_OFF, MEMBER_WINDOW, QUIET_CONNECTION, SMALL_FRAME_BYTES, SPARE_KEEP_ALIVE,
+    UNSENT_BYTES, YOUNG_CONNECTION,
 };
 use crate::net::Flow;
 
@@ -47,6 +49,9 @@ pub struct Connection {
     /// How many frames of data the last such ping followed.
     followed_frames: u64,
     heard_at: Instant,
+    sent_at: Instant,
+    /// Only a lasting connection has one, since a crowd has to back off.
+    bypass: Option<Bypass>,
     /// When a keep-alive was sent since then, and when anything first was that needs an answer.
     pinged_at: Option<Instant>,
     asked_at: Option<Instant>,
@@ -82,6 +87,8 @@ impl Connection {
             young_until: now + YOUNG_CONNECTION,
             followed_frames: 0,
             heard_at: now,
+            sent_at: now,
+            bypass: None,
             pinged_at: None,
             asked_at: Some(now),
             ack_due: None,
@@ -105,8 +112,12 @@ impl Connection {
     ) -> Option<Transmit> {
         if self.is_established || self.quic.side().is_client() {
             let transmit = self.quic.poll_transmit(now, most, bytes);
-            if transmit.is_some() && self.held.load(Relaxed) > 0 {
-                self.asked_at.get_or_insert(now);
+            let transmit = transmit.or_else(|| self.poll_probe(now, bytes));
+            if transmit.is_some() {
+                self.sent_at = now;
+                if self.held.load(Relaxed) > 0 {
+                    self.asked_at.get_or_insert(now);
+                }
             }
             return transmit.or_else(|| self.poll_trailing_ping(now, bytes));
         }
@@ -120,6 +131,28 @@ impl Connection {
                 return Some(transmit);
             }
         }
+    }
+
+    pub fn note_lasting(&mut self) {
+        self.bypass = Bypass::of(self.quic.congestion_state());
+        if self.quic.side().is_server() {
+            self.quic.set_receive_window(MEMBER_WINDOW.into());
+        }
+    }
+
+    /// When a lasting connection that is owed an answer will have been silent for too long. The library's probes
+    /// come ever less often, so on a full line the flows that lose a few would starve and then time out.
+    pub fn probe_due(&self) -> Option<Instant> {
+        let is_owed = self.held.load(Relaxed) > 0 || self.pinged_at.is_some();
+        (is_owed && self.bypass.is_some() && self.failure.is_none())
+            .then(|| self.sent_at + LONGEST_BACK_OFF.max(2 * self.quic.rtt()))
+    }
+
+    fn poll_probe(&mut self, now: Instant, bytes: &mut Vec<u8>) -> Option<Transmit> {
+        self.probe_due().filter(|due| *due <= now)?;
+        self.sent_at = now;
+        self.quic.ping();
+        self.bypass.as_ref()?.during(|| self.quic.poll_transmit(now, 1, bytes))
     }
 
     /// Only a later packet shows that a flight's last one is lost. Without one the sender waits for a probe

@@ -276,7 +276,11 @@ impl Endpoint {
                     connection.quic.handle_event(answer);
                 }
             }
-            (connection.poll_transmit(now, most, &mut self.scratch), connection.quic.poll_timeout())
+            let transmit = connection.poll_transmit(now, most, &mut self.scratch);
+            (
+                transmit,
+                connection.quic.poll_timeout().into_iter().chain(connection.probe_due()).min(),
+            )
         });
         let (transmit, due) = polled.unwrap_or_default();
         let due = due.into_iter().chain(connection.doubted_until).min();

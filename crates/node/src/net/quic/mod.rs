@@ -32,7 +32,7 @@ use tokio::time::{Instant, sleep_until};
 use super::tls::{self, Identity, Keys};
 use super::{Channel, Flow, Secured};
 use crate::hooks::Datagrams;
-use crate::limits::{CROWDS_UNPROVEN_CALLERS, MEMBER_WINDOW};
+use crate::limits::CROWDS_UNPROVEN_CALLERS;
 use connection::Connection;
 use endpoint::Endpoint;
 
@@ -211,10 +211,8 @@ impl Channel for Stream {
     }
 
     fn note_lasting(&mut self) {
-        if self.with(|connection| connection.quic.side().is_server()) {
-            self.with(|connection| connection.quic.set_receive_window(MEMBER_WINDOW.into()));
-            self.quic.0.borrow_mut().note_changed(self.handle);
-        }
+        self.with(|connection| connection.guarded(Connection::note_lasting));
+        self.quic.0.borrow_mut().note_changed(self.handle);
     }
 }
 

@@ -13,8 +13,8 @@ use tokio::time::{Sleep, sleep, sleep_until, timeout};
 use super::*;
 use crate::hooks::Batch;
 use crate::limits::{
-    ACK_DELAY, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, KEEP_ALIVE, SMALL_FRAME_BYTES, SPARE_KEEP_ALIVE,
-    UNPROVEN_CALLERS, UNSENT_BYTES, VISITOR_WINDOW,
+    ACK_DELAY, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, KEEP_ALIVE, MEMBER_WINDOW, SMALL_FRAME_BYTES,
+    SPARE_KEEP_ALIVE, UNPROVEN_CALLERS, UNSENT_BYTES, VISITOR_WINDOW,
 };
 use crate::net::close;
 use crate::net::tls::tests::{check_keys, identity};
@@ -44,12 +44,25 @@ struct Line {
     arriving: BTreeMap<(Instant, u64), (SocketAddr, Vec<u8>)>,
     waker: Option<Waker>,
     busy_until: Option<Instant>,
+    /// The time that a thin downlink takes for a byte, and until when it is busy.
+    downlink: Option<(Duration, Instant)>,
     is_deaf: bool,
     /// Where its router now shows it. Nothing for its old address arrives any more.
     moved_to: Option<SocketAddr>,
     bounces: Vec<SocketAddr>,
     sent: Vec<(Instant, usize)>,
     overflowed: usize,
+}
+
+impl Line {
+    /// When a datagram that reaches the downlink at this time has crossed it, unless its buffer is full.
+    fn cross_downlink(&mut self, at: Instant, bytes: usize) -> Option<Instant> {
+        let Some((byte_time, busy_until)) = &mut self.downlink else { return Some(at) };
+        (*busy_until <= at + 2 * BUFFER).then(|| {
+            *busy_until = at.max(*busy_until) + *byte_time * bytes as u32;
+            *busy_until
+        })
+    }
 }
 
 struct Plug {
@@ -99,7 +112,10 @@ impl Datagrams for Plug {
             let far = lines.find(|(address, it)| it.moved_to.unwrap_or(**address) == batch.remote);
             let Some((_, far)) = far else { continue };
             if u64::from_le_bytes(luck) % 1_000 >= *lost && !far.is_deaf {
-                far.arriving.insert((leaves + DELAY + *detour, *count), (from, datagram.to_vec()));
+                let Some(due) = far.cross_downlink(leaves + DELAY + *detour, datagram.len()) else {
+                    continue;
+                };
+                far.arriving.insert((due, *count), (from, datagram.to_vec()));
                 far.waker.iter().for_each(Waker::wake_by_ref);
             }
         }
@@ -257,6 +273,54 @@ fn random_loss_costs_a_download_little_and_the_line_is_not_flooded() {
     // The bytes alone take 2.4 s.
     assert!(none.0 < 2.9 && some.0 < 1.2 * none.0 && much.0 < 1.5 * none.0);
     assert!([none, some, much].iter().all(|&(_, overflowed)| overflowed < 0.03));
+}
+
+/// Each of 32 relays sends 150 KB through one downlink of so many bytes a second, and so many datagrams in a
+/// thousand are lost at random. Gives the seconds that it takes, and how many times the relays send those bytes.
+fn crowded_download(rate: u32, lost: u64) -> (f64, f64) {
+    const SHARE: usize = 150_000;
+    simulate(async |net| {
+        let (leaf, mut relays) = (net.host(0), Vec::from_iter((1..=32).map(|it| net.host(it))));
+        let mut pairs = Vec::new();
+        for relay in &mut relays {
+            pairs.push(leaf.call(relay).await);
+        }
+        pairs.iter_mut().flatten().for_each(|end| end.note_lasting());
+        let began = Instant::now();
+        leaf.line(|line| line.downlink = Some((Duration::from_secs(1) / rate, began)));
+        net.0.lock().unwrap().lost = lost;
+        let fetch = async |[near, far]: &mut [Box<dyn Channel>; 2]| {
+            let (sent, mut received) = (vec![0; SHARE], vec![0; SHARE]);
+            tokio::try_join!(far.write_all(&sent), near.read_exact(&mut received)).unwrap();
+        };
+        futures_util::future::join_all(pairs.iter_mut().map(fetch)).await;
+        let sent: usize = relays.iter().map(Host::bytes_sent).sum();
+        (began.elapsed().as_secs_f64(), sent as f64 / (SHARE * relays.len()) as f64)
+    })
+}
+
+#[test]
+fn many_flows_on_one_thin_line_all_end_and_do_not_send_their_bytes_twice() {
+    let (thin, lossy) = (crowded_download(160_000, 0), crowded_download(10_000_000, 200));
+    println!("seconds and copies on a thin line, and on a wide and lossy one: {thin:?} {lossy:?}");
+    // On the thin line the bytes alone take 30 s. A fifth lost makes 1.25 copies.
+    assert!(thin.0 < 35.0 && thin.1 < 1.9 && lossy.0 < 4.0 && lossy.1 < 1.4);
+}
+
+#[test]
+fn a_lasting_connection_goes_on_soon_after_a_long_run_of_losses() {
+    simulate(async |net| {
+        let (leaf, mut relay) = (net.host(1), net.host(2));
+        let [mut near, mut far] = leaf.call(&mut relay).await;
+        far.note_lasting();
+        leaf.line(|line| line.is_deaf = true);
+        let sent = fill(&mut far).await;
+        sleep(IDLE_TIMEOUT - Duration::from_secs(4)).await;
+        leaf.line(|line| line.is_deaf = false);
+        let began = Instant::now();
+        near.read_exact(&mut vec![0; sent]).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
+    });
 }
 
 #[test]
