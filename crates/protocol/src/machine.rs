@@ -438,7 +438,7 @@ impl Machine {
             Message::AnswerPart { call, length, offset, bytes } => {
                 self.on_answer_part(id, call, (length, offset), &bytes)
             }
-            Message::More { call, up_to } => self.serve(|it, cx| it.on_more(cx, id, call, up_to)),
+            Message::More { call, up_to } => self.uploads.on_more(id, call, up_to),
             Message::Withdraw { call } => self.on_withdraw(id, call),
             Message::Tell { service, body } => {
                 self.out.event(Event::Told { peer: id, origin, service, body })

@@ -237,6 +237,16 @@ fn a_host_holds_unread_answers_only_within_bounds_of_size_and_time() {
 }
 
 #[test]
+fn a_caller_cannot_make_a_host_hold_short_answers_or_two_of_one_number() {
+    let provider = &mut Provider::new();
+    parts_sent(provider, vec![ask(1, 0)], 100);
+    assert!(provider.sent.contains(&Message::Answer { call: 1, body: Some(answer_of(100)) }));
+    let twice = vec![ask(2, 0), ask(2, 0), Message::More { call: 2, up_to: u32::MAX }];
+    assert_eq!(parts_sent(provider, twice, 9_000), (9_000, vec![]));
+    assert_eq!(parts_sent(provider, vec![ask(2, 9_000)], 9_000), (9_000, vec![]));
+}
+
+#[test]
 fn a_part_that_is_out_of_place_or_was_not_asked_for_fails_its_call() {
     let most = limits::PROMPT_CALL_WINDOW;
     for (parts, is_whole) in [

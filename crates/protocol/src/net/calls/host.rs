@@ -43,7 +43,7 @@ impl Machine {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         match peer.open_calls.iter_mut().find(|asked| asked.call == call) {
             Some(asked) => asked.is_withdrawn = true,
-            None => self.serve(|it, cx| it.on_withdraw(cx, id, call)),
+            None => self.uploads.on_withdraw(&mut self.out, id, call),
         }
     }
 

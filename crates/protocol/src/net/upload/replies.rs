@@ -1,6 +1,6 @@
 //! Queues what is neither a slice nor history, and sends long answers in parts as their callers allow.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,8 +45,9 @@ impl Reply {
         }
     }
 
-    fn answers(&self, peer: PeerId, call: u64) -> bool {
-        self.to == peer && self.call() == Some(call)
+    /// Its caller and call, if it travels in parts.
+    fn name(&self) -> Option<(PeerId, u64)> {
+        if let Content::Parts(answer) = &self.content { Some((self.to, answer.call)) } else { None }
     }
 
     fn allow(&mut self, up_to: usize) {
@@ -77,6 +78,14 @@ impl Reply {
     }
 }
 
+/// Where a long answer waits, with its key there.
+#[derive(Clone, Copy)]
+enum Place {
+    Urgent,
+    Queued(u64),
+    Paused(u64),
+}
+
 #[derive(Default)]
 pub(super) struct Replies {
     /// Those that go before the slices.
@@ -84,6 +93,8 @@ pub(super) struct Replies {
     queued: Shares<Reply>,
     /// Answers whose callers have yet to ask for more, and when each is given up.
     paused: Shares<(Duration, Reply)>,
+    /// A caller can name an answer thousands of times a second, so none is searched for.
+    places: BTreeMap<(PeerId, u64), Place>,
 }
 
 impl Replies {
@@ -92,21 +103,35 @@ impl Replies {
         !self.urgent.is_empty() || !self.queued.is_empty()
     }
 
-    /// Removes one origin's replies that `matches` picks.
-    fn remove(&mut self, origin: Origin, matches: impl Fn(&Reply) -> bool) -> Vec<Reply> {
-        let queued = self.queued.of(origin).filter(|(_, it)| matches(it));
-        let paused = self.paused.of(origin).filter(|(_, (_, it))| matches(it));
-        let queued = Vec::from_iter(queued.map(|(key, _)| key));
-        let paused = Vec::from_iter(paused.map(|(key, _)| key));
-        let (mut removed, kept) = self.urgent.drain(..).partition::<Vec<_>, _>(&matches);
-        self.urgent = kept.into();
-        removed.extend(queued.into_iter().filter_map(|key| self.queued.remove(key)));
-        removed.extend(paused.into_iter().filter_map(|key| Some(self.paused.remove(key)?.1)));
-        removed
+    fn enqueue(&mut self, reply: Reply) {
+        let (name, key) = (reply.name(), self.queued.push(reply.origin, reply.bytes, reply));
+        self.places.extend(name.map(|name| (name, Place::Queued(key))));
+    }
+
+    fn get_mut(&mut self, name: (PeerId, u64)) -> Option<&mut Reply> {
+        match *self.places.get(&name)? {
+            Place::Urgent => self.urgent.iter_mut().find(|it| it.name() == Some(name)),
+            Place::Queued(key) => self.queued.get_mut(key),
+            Place::Paused(key) => Some(&mut self.paused.get_mut(key)?.1),
+        }
+    }
+
+    fn remove(&mut self, name: (PeerId, u64)) -> Option<Reply> {
+        match self.places.remove(&name)? {
+            Place::Urgent => {
+                self.urgent.remove(self.urgent.iter().position(|it| it.name() == Some(name))?)
+            }
+            Place::Queued(key) => self.queued.remove(key),
+            Place::Paused(key) => Some(self.paused.remove(key)?.1),
+        }
     }
 
     pub fn forget(&mut self, id: PeerId, origin: Origin) {
-        self.remove(origin, |reply| reply.to == id);
+        while let Some((&name, _)) = self.places.range((id, 0)..=(id, u64::MAX)).next() {
+            self.remove(name);
+        }
+        self.queued.remove_from(origin, |reply| reply.to == id);
+        self.urgent.retain(|reply| reply.to != id);
     }
 }
 
@@ -143,7 +168,9 @@ impl Uploader {
     ) {
         let Some(peer) = cx.peers.get(&id) else { return };
         let (bytes, content) = match (body, window.map(|window| window as usize)) {
-            (Some(body), Some(allowed)) if body.len() > allowed.min(ANSWER_PART_BYTES) => {
+            // The caller has used the number twice.
+            _ if self.replies.places.contains_key(&(id, call)) => return,
+            (Some(body), Some(allowed)) if body.len() > ANSWER_PART_BYTES => {
                 (body.len(), Content::Parts(LongAnswer { call, body, sent: 0, allowed }))
             }
             (body, _) => {
@@ -166,6 +193,7 @@ impl Uploader {
             return self.queue_reply(cx, reply);
         }
         client.reply_bytes += bytes;
+        self.replies.places.extend(reply.name().map(|name| (name, Place::Urgent)));
         self.replies.urgent.push_back(reply);
         self.alarm.ring();
     }
@@ -195,36 +223,35 @@ impl Uploader {
                 None => return self.give_up(cx.out, reply),
             }
         }
-        self.replies.queued.push(origin, bytes, reply);
+        self.replies.enqueue(reply);
         self.alarm.ring();
     }
 
     /// A caller is told, so that it can turn to another host at once.
     fn give_up(&mut self, out: &mut Outbox, reply: Reply) {
         self.clients.entry(reply.to).reply_bytes -= reply.bytes;
+        reply.name().and_then(|name| self.replies.places.remove(&name));
         if let Some(call) = reply.call() {
             out.send(reply.to, Message::Answer { call, body: None });
         }
     }
 
-    pub fn on_more(&mut self, cx: &mut Context, id: PeerId, call: u64, up_to: u32) {
-        let Some(origin) = cx.peers.get(&id).map(|peer| peer.origin) else { return };
-        let Replies { urgent, queued, paused } = &mut self.replies;
-        let paused_key = paused.of(origin).find(|(_, (_, it))| it.answers(id, call)).map(|it| it.0);
-        if let Some((_, reply)) = paused_key.and_then(|key| paused.remove(key)) {
-            queued.push(origin, reply.bytes, reply);
+    pub fn on_more(&mut self, id: PeerId, call: u64, up_to: u32) {
+        let Some(reply) = self.replies.get_mut((id, call)) else { return };
+        let was_paused = reply.is_paused();
+        reply.allow(up_to as usize);
+        if was_paused
+            && !reply.is_paused()
+            && let Some(reply) = self.replies.remove((id, call))
+        {
+            self.replies.enqueue(reply);
             self.alarm.ring();
         }
-        let key = queued.of(origin).find(|(_, it)| it.answers(id, call)).map(|it| it.0);
-        let urgent = urgent.iter_mut().filter(|it| it.answers(id, call));
-        let replies = urgent.chain(key.and_then(|key| queued.get_mut(key)));
-        replies.for_each(|reply| reply.allow(up_to as usize));
     }
 
-    pub fn on_withdraw(&mut self, cx: &mut Context, id: PeerId, call: u64) {
-        let Some(origin) = cx.peers.get(&id).map(|peer| peer.origin) else { return };
-        for reply in self.replies.remove(origin, |reply| reply.answers(id, call)) {
-            self.give_up(cx.out, reply);
+    pub fn on_withdraw(&mut self, out: &mut Outbox, id: PeerId, call: u64) {
+        if let Some(reply) = self.replies.remove((id, call)) {
+            self.give_up(out, reply);
         }
     }
 
@@ -263,7 +290,7 @@ impl Uploader {
             self.pause(out, reply);
             return None;
         }
-        let Reply { to, bytes, .. } = reply;
+        let (to, bytes, name) = (reply.to, reply.bytes, reply.name());
         let (message, rest) = reply.split(ANSWER_PART_BYTES);
         let length = message.wire_len();
         self.transmit(out, to, message, length);
@@ -271,7 +298,10 @@ impl Uploader {
         let at = out.now.max(*drained_at) + time_at(LEAST_PACE, length);
         *drained_at = at.min(out.now + ANSWER_KEPT_FOR);
         match rest {
-            None => self.clients.entry(to).reply_bytes -= bytes,
+            None => {
+                self.clients.entry(to).reply_bytes -= bytes;
+                name.and_then(|name| self.replies.places.remove(&name));
+            }
             Some(rest) if rest.is_paused() => self.pause(out, rest),
             rest => return rest,
         }
@@ -285,6 +315,8 @@ impl Uploader {
                 None => return self.give_up(out, reply),
             }
         }
-        self.replies.paused.push(reply.origin, reply.bytes, (out.now + ANSWER_KEPT_FOR, reply));
+        let (name, until) = (reply.name(), out.now + ANSWER_KEPT_FOR);
+        let key = self.replies.paused.push(reply.origin, reply.bytes, (until, reply));
+        self.replies.places.extend(name.map(|name| (name, Place::Paused(key))));
     }
 }

@@ -212,6 +212,36 @@ fn large_questions_leave_one_by_one_in_a_short_catch_up_until_one_is_answered() 
 }
 
 #[test]
+fn a_replay_asks_for_no_blocks_while_a_snapshot_comes_and_goes_on_when_that_stops() {
+    const PIECE: usize = 128 << 10;
+    let asks_for_blocks = |sent: Vec<(PeerId, Message)>| {
+        sent.iter().any(|(_, it)| matches!(it, Message::GetBundle { .. }))
+    };
+    let after_a_piece = |urgency| {
+        let mut leaf = Leaf::behind("a40", PROMPT);
+        for call in 0..2 {
+            let (to, service) = (Callee::Peer(leaf.relays[1]), Service::Snapshot);
+            let terms = Terms { bytes: PIECE, urgency, patience: Duration::MAX };
+            leaf.give(Input::Command(Command::Ask {
+                call,
+                to,
+                service,
+                body: Bytes::new(),
+                terms,
+            }));
+        }
+        leaf.hear(1, Message::Answer { call: 0, body: Some(vec![0; PIECE].into()) });
+        leaf
+    };
+    assert!(asks_for_blocks(after_a_piece(Urgency::Bulk).hear_holds(0, "a40")));
+    let [mut withheld, mut refused] = [Urgency::Newest; 2].map(after_a_piece);
+    assert!(!asks_for_blocks(withheld.hear_holds(0, "a40")));
+    assert!(asks_for_blocks(withheld.run_for(Duration::from_secs(3), PROMPT)));
+    refused.hear_holds(0, "a40");
+    assert!(asks_for_blocks(refused.hear(1, Message::Answer { call: 1, body: None })));
+}
+
+#[test]
 fn a_nap_asks_relays_for_blocks_before_their_welcome_and_a_night_does_not() {
     for (signed, asked) in [("a12", 1..12), ("a40", 0..0)] {
         let unstarted = Leaf::unstarted(Role::Leaf, 8);
