@@ -38,6 +38,9 @@ pub const DATAGRAMS_PER_BATCH: usize = 16;
 
 /// A dial tries TCP as well when QUIC has not connected in this time (RFC 8305, section 5).
 pub const QUIC_HEAD_START: Duration = Duration::from_millis(250);
+/// A node without UDP opens a second connection if the first has no answer by then, which is when QUIC would repeat
+/// its first packet. The kernel waits a second, and a round waits for every provider.
+pub const SECOND_SYN_AFTER: Duration = INITIAL_RTT.saturating_mul(3);
 /// A node joins several relays at once, and saves their addresses together.
 pub const RELAYS_SAVED_AFTER: Duration = Duration::from_secs(5);
 /// How many addresses are remembered at which TCP won.

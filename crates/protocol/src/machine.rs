@@ -241,6 +241,9 @@ impl Machine {
     pub fn handle(&mut self, now: Now, input: Input) {
         let gap = now.gap_since(self.out.time());
         (self.out.now, self.out.unix) = (self.out.now.max(now.elapsed), now.unix);
+        if matches!(input, Input::Woke) {
+            self.out.lateness.forget_deadline();
+        }
         self.out.lateness.on_input(self.out.now, matches!(input, Input::Woke | Input::Stalled));
         self.out.budget.on_input(self.out.now, self.out.lateness);
         if let Some(peer) = self.queries.concerned_by(&input) {

@@ -67,6 +67,11 @@ impl Lateness {
         self.due = Some(due);
     }
 
+    /// A deadline that the computer has slept through says nothing of its processor.
+    pub fn forget_deadline(&mut self) {
+        self.due = None;
+    }
+
     pub fn on_input(&mut self, now: Duration, has_slept: bool) {
         let passed = now.saturating_sub(std::mem::replace(&mut self.counted_at, now));
         self.arrears = self.arrears.saturating_sub(passed / ARREARS_DECAY);

@@ -25,10 +25,10 @@ fn share_of(place: usize) -> (SliceSet, bool) {
 }
 
 impl Machine {
-    /// Whether the node has just arrived, and lacks the headers of a nap or may do so.
-    pub(crate) fn wants_advance(&self) -> bool {
-        let is_unheard = self.check.roster.median_block(self.out.now).is_none();
-        self.replay.tip == self.target && (is_unheard || self.is_back_from_nap())
+    /// Whether the node lacks a nap's blocks, or has yet to hear from any provider whether it does.
+    pub(super) fn may_be_back_from_nap(&self) -> bool {
+        self.check.roster.median_block(self.out.now).is_none() && self.replay.tip == self.target
+            || self.is_back_from_nap()
     }
 
     pub(super) fn ask_for_advance(&mut self, id: PeerId) {
@@ -38,6 +38,9 @@ impl Machine {
         let Some((slices, outline)) = shares.find(|(it, _)| (*it & taken).is_empty()) else {
             return;
         };
+        // Such a node takes whole bundles, and would only withdraw its requests for slices.
+        let (slices, outline) =
+            if self.out.lateness.is_chronic() { Default::default() } else { (slices, outline) };
         let (after, share) = (self.target.id(), Share { slices, outline, asked_at: self.out.now });
         self.peers.update(id, |peer| peer.advance = Some(Asked { after, share }));
         self.out.send(id, Message::GetAdvance { after, slices, outline });

@@ -356,7 +356,7 @@ impl Machine {
             if is_provider {
                 self.out.send(id, Message::GetPeers);
             }
-        } else if peer.is_joining_relay() && (self.wants_advance() || self.is_back_from_nap()) {
+        } else if peer.is_joining_relay() && self.may_be_back_from_nap() {
             self.ask_with_hello(id);
         }
         self.tend_calls();

@@ -80,7 +80,7 @@ impl Machine {
     /// is to offer its other blocks even if it has no place for this node.
     pub(crate) fn ask_with_hello(&mut self, id: PeerId) {
         self.enlist_for_runs(id);
-        match self.wants_advance() {
+        match self.replay.tip == self.target {
             true => self.ask_for_advance(id),
             false => self.fetch(|it, view, _| it.presume_holdings(view, id)),
         }

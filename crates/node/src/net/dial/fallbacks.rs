@@ -34,6 +34,11 @@ impl Fallbacks {
         (!is_blocked).then_some(Transport::Quic)
     }
 
+    /// Whether TCP gets through on this network, and UDP has not.
+    pub fn has_only_tcp(&self) -> bool {
+        !self.has_datagrams && self.in_a_row >= OWN_FAULT_FROM
+    }
+
     pub fn note_winner(&mut self, address: SocketAddr, winner: Transport) {
         self.won_by_tcp.retain(|&known| known != address);
         if winner == Transport::Quic {

@@ -26,7 +26,8 @@ use super::tls::{self, Keys};
 use super::{Secured, close, quic};
 use crate::Transport;
 use crate::limits::{
-    ADDRESS_HEAD_START, DIAL_TIMEOUT, PROMPT_HANDSHAKES, QUIC_HEAD_START, TCP_HEAD_START,
+    ADDRESS_HEAD_START, DIAL_TIMEOUT, PROMPT_HANDSHAKES, QUIC_HEAD_START, SECOND_SYN_AFTER,
+    TCP_HEAD_START,
 };
 
 const NO_ADDRESS: &str = "it has no address that this network allows";
@@ -194,7 +195,17 @@ impl Dialler {
     }
 
     async fn call_over_tcp(&self, address: SocketAddr, keys: &Keys) -> io::Result<Secured> {
-        tls::connect(self.transport.dial(address).await?, address, keys).await
+        let (first, second) = (self.transport.dial(address), async {
+            sleep(SECOND_SYN_AFTER).await;
+            self.transport.dial(address).await
+        });
+        let has_only_tcp = self.fallbacks.borrow().has_only_tcp();
+        let stream = tokio::select! {
+            biased;
+            stream = first => stream,
+            stream = second, if has_only_tcp => stream,
+        };
+        tls::connect(stream?, address, keys).await
     }
 
     /// Whether TCP would serve better than a QUIC connection by this route, which has stalled. One handshake gets
@@ -464,6 +475,37 @@ mod tests {
             assert!(dialler.dial(&route).await.is_err());
         }
         transport.0.lock().unwrap().join(" ")
+    }
+
+    /// Loses the first connection's packets, and refuses the others.
+    #[derive(Default)]
+    struct LosingFirst(std::sync::atomic::AtomicBool);
+
+    impl Transport for LosingFirst {
+        fn dial(&self, _: SocketAddr) -> crate::Dialling {
+            match self.0.swap(true, std::sync::atomic::Ordering::Relaxed) {
+                false => Box::pin(std::future::pending()),
+                true => Box::pin(async { Err(ConnectionRefused.into()) }),
+            }
+        }
+
+        fn accepted(&self, socket: tokio::net::TcpStream) -> io::Result<crate::Stream> {
+            crate::Tcp.accepted(socket)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_node_without_udp_repeats_a_lost_syn_early() {
+        for (has_udp, takes) in [(false, SECOND_SYN_AFTER), (true, DIAL_TIMEOUT)] {
+            let dialler = Dialler::new(Arc::new(LosingFirst::default()), None);
+            has_udp.then(|| dialler.note_datagram());
+            dialler.note_tcp_visit();
+            let endpoints = vec![SocketAddr::from(([127, 0, 0, 1], 2)).into()];
+            let route = Route { endpoints, keys: Keys::default(), over: Over::Tcp, private: true };
+            let began = Instant::now();
+            assert!(dialler.dial(&route).await.is_err());
+            assert_eq!(began.elapsed(), takes);
+        }
     }
 
     #[tokio::test]

@@ -88,7 +88,8 @@ impl Scheduler {
         let row = self.wanted.get_mut(&block.height).filter(|it| it.block.id() == block);
         let is_whole = |it: &Request| it.pieces.bundle;
         let mut wanted = Pieces::NONE;
-        if let Some(row) = row.filter(|it| !it.requests.iter().any(is_whole)) {
+        if let Some(row) = row.filter(|it| !pieces.is_empty() && !it.requests.iter().any(is_whole))
+        {
             row.assembly.get_or_insert_default();
             wanted = pieces & row.missing();
             let (pulled_at, due) = (share.asked_at, share.asked_at + supplier.estimate.round_trip);

@@ -158,3 +158,19 @@ fn a_node_whose_relays_hung_up_during_a_short_sleep_calls_known_ones_at_once() {
     let calls = outputs.filter(|it| matches!(it, Output::Dial { target: Target::Relay(_), .. }));
     assert_eq!(calls.count(), 4);
 }
+
+#[test]
+fn a_sleep_does_not_make_a_node_seem_short_of_processor_time_and_stalls_do() {
+    for (input, takes_slices) in [(Input::Woke, true), (Input::Stalled, false)] {
+        let mut leaf = Leaf::new(Role::Leaf);
+        leaf.run_for(Duration::from_secs(20), Duration::from_millis(15));
+        (leaf.now, leaf.withholds_headers) = (leaf.now + Duration::from_secs(90), true);
+        leaf.sent.clear();
+        leaf.give(input);
+        let asked = leaf.sent.iter().find_map(|(_, message)| match message {
+            Message::GetAdvance { slices, .. } => Some(!slices.is_empty()),
+            _ => None,
+        });
+        assert_eq!(asked, Some(takes_slices));
+    }
+}
