@@ -672,6 +672,10 @@ impl CrossCheck {
         } else if wanted.is_some() && !is_held {
             self.events.extend(self.showing.advance(view, &self.audit, &verdict));
         }
+        // The verdict was on the block before, so the new one needs a review of its own.
+        if verdict.shown != Fate::Passes && *self.showing.block() != before {
+            self.alarm.ring();
+        }
         self.reports.follow(self.polls.online_since(), &mut self.roster);
         let believed_until = wanted.and_then(|_| self.believed_until(view, &choice));
         let offset = self.showing.age.clock.review(view.now, &self.roster);

@@ -38,7 +38,7 @@ pub(crate) struct Feeds {
     /// How many peers push statements while none is overdue.
     count: usize,
     wide_until: Option<Duration>,
-    /// A replayed block that waits for statements, and when they are overdue if they are not yet.
+    /// A block that waits for statements, and when they are overdue if they are not yet.
     unconfirmed: Option<(BlockId, Option<Duration>)>,
     /// Heartbeats up to this time have been missed already.
     missed_until: Duration,
@@ -68,7 +68,7 @@ impl Feeds {
     }
 
     /// Widens the feeds if statements are overdue, and sets `alarm` for when they next could be.
-    /// `unconfirmed` is the target, if it is replayed and not yet shown.
+    /// `unconfirmed` is the target, if only a statement is lacking for it to be replayed or shown.
     pub fn watch(
         &mut self,
         now: Duration,

@@ -125,7 +125,8 @@ impl Machine {
         if self.signer.is_some() {
             return;
         }
-        let waits = self.replay.tip == self.target && *self.check.shown() != self.target;
+        let waits = self.replay.tip == self.target && *self.check.shown() != self.target
+            || !self.may_approach_target();
         let (now, unconfirmed) = (self.out.now, waits.then(|| self.target.id()));
         let (roster, alarm) = (&self.check.roster, &mut self.alarms.review);
         let overdue = self.feeds.watch(now, unconfirmed, roster, &mut self.peers, alarm);

@@ -115,15 +115,19 @@ impl Machine {
         self.on_chain_changed();
     }
 
-    pub(crate) fn advance_ledger(&mut self) {
+    /// Whether the ledger may move towards the target. Only a switch of branch needs a signer.
+    pub(crate) fn may_approach_target(&self) -> bool {
         let target = &self.target;
-        // Only a switch of branch needs a signer.
-        let signed = self.signer.is_some()
+        self.signer.is_some()
             || target.contains(self.replay.tip.id())
             || self.check.roster.credible_tips(self.out.now).any(|tip| {
                 target.fork_point(tip).map(Chain::height) > self.replay.fork_height(target)
-            });
-        self.replay.advance(&mut self.out, &mut self.alarms.replay, target, signed);
+            })
+    }
+
+    pub(crate) fn advance_ledger(&mut self) {
+        let signed = self.may_approach_target();
+        self.replay.advance(&mut self.out, &mut self.alarms.replay, &self.target, signed);
     }
 
     pub(crate) fn on_applied(

@@ -291,3 +291,13 @@ fn a_slow_liar_that_is_quick_to_sign_makes_no_right_clock_seem_fast() {
         }
     }
 }
+
+#[test]
+fn a_node_that_wakes_on_a_branch_that_has_lost_is_synced_as_soon_as_it_has_replayed() {
+    let mut bench = Bench::synced(5);
+    bench.reach(0..5, "a3");
+    bench.fork("b", "a1", 9);
+    bench.providers.iter_mut().for_each(|script| script.tip = "b10".into());
+    bench.sleep(90);
+    assert_eq!(bench.shows(), Ok("b10"));
+}

@@ -331,3 +331,15 @@ fn a_node_that_runs_late_gives_live_relays_half_a_minute_before_it_turns_to_a_pr
         assert!(leaf.rescues > 0);
     }
 }
+
+#[test]
+fn a_new_branch_that_the_feeds_bring_no_signer_for_has_every_relay_asked_for_statements() {
+    let mut leaf = Leaf { signed: "a1", ..Leaf::unstarted(Role::Leaf, 8) };
+    leaf.give(Input::Tick);
+    leaf.hear_holds(0, "a1");
+    assert_eq!((leaf.machine.stats().applied_height, leaf.feeds.len()), (1, 3));
+    leaf.blocks.fork("b", "a0", 2);
+    leaf.hear(0, Message::Tip { tip: leaf.blocks["b2"].id(), headers: Vec::new() });
+    leaf.run_for(Duration::from_secs(1), PROMPT);
+    assert_eq!(leaf.feeds.len(), 8);
+}
