@@ -6,7 +6,7 @@
 use kestrel_chain::{BlockId, Chain, Header};
 
 use super::download::Share;
-use crate::limits::{ADVANCE_PIECES, MAX_TIP_HEADERS, OUTBOUND_RELAYS, OUTLINE_COPIES};
+use crate::limits::{ADVANCE_PIECES, MAX_TIP_HEADERS, OUTBOUND_RELAYS, OUTLINE_COPIES, SLOW_DIAL};
 use crate::sync::tree::blocks_after;
 use crate::{Form, Machine, Message, PeerId, SliceSet};
 
@@ -38,9 +38,11 @@ impl Machine {
         let Some((slices, outline)) = shares.find(|(it, _)| (*it & taken).is_empty()) else {
             return;
         };
-        // Such a node takes whole bundles, and would only withdraw its requests for slices.
-        let (slices, outline) =
-            if self.out.lateness.is_chronic() { Default::default() } else { (slices, outline) };
+        // A slow line must keep within its budget, and a slow processor takes whole bundles. Those get only the headers.
+        let is_slow = self.out.now >= self.peers[&id].since + SLOW_DIAL
+            || self.out.budget.is_slow(self.out.now)
+            || self.out.lateness.is_chronic();
+        let (slices, outline) = if is_slow { Default::default() } else { (slices, outline) };
         let (after, share) = (self.target.id(), Share { slices, outline, asked_at: self.out.now });
         self.peers.update(id, |peer| peer.advance = Some(Asked { after, share }));
         self.out.send(id, Message::GetAdvance { after, slices, outline });

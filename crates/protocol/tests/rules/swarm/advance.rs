@@ -7,7 +7,7 @@ use kestrel_chain::BlockId;
 use kestrel_protocol::*;
 
 use super::{BUNDLE, Leaf};
-use crate::world::{START, at};
+use crate::world::{Blocks, START, at};
 
 impl Leaf {
     /// Its relays have had its `Hello`, and nobody has given it a header.
@@ -172,5 +172,30 @@ fn a_sleep_does_not_make_a_node_seem_short_of_processor_time_and_stalls_do() {
             _ => None,
         });
         assert_eq!(asked, Some(takes_slices));
+    }
+}
+
+#[test]
+fn a_slow_handshake_is_followed_by_a_request_for_headers_alone() {
+    for (handshake_ms, takes_slices) in [(300, true), (900, false)] {
+        let records = Records { relays: vec![([11, 1, 0, 1], 7413).into()], ..Records::default() };
+        let mut machine = Blocks::new().machine_at(Role::Leaf, 1, at(START), records);
+        machine.handle(at(START), Input::Tick);
+        let outputs = Vec::from_iter(std::iter::from_fn(|| machine.poll()));
+        let relay = outputs.into_iter().find_map(|output| match output {
+            Output::Dial { peer, target: Target::Relay(_), .. } => Some(peer),
+            _ => None,
+        });
+        let end = START + Duration::from_millis(handshake_ms);
+        while machine.deadline() < end {
+            machine.handle(at(machine.deadline()), Input::Tick);
+            while machine.poll().is_some() {}
+        }
+        machine.handle(at(end), Input::Connected { peer: relay.unwrap() });
+        let asked = std::iter::from_fn(|| machine.poll()).find_map(|output| match output {
+            Output::Send { message: Message::GetAdvance { slices, .. }, .. } => Some(slices),
+            _ => None,
+        });
+        assert_eq!(asked.map(|slices| !slices.is_empty()), Some(takes_slices));
     }
 }
