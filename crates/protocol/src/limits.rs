@@ -435,6 +435,11 @@ pub(crate) const CALL_HOLDS_ROOM_FOR: Duration = secs(2);
 pub(crate) const GUESS_MARGIN: usize = 4;
 /// A callee has the time of this many bytes beyond its patience.
 pub(crate) const TIMED_ANSWER_BYTES: usize = 16_000;
+/// A snapshot keeps the replay off the line while its pieces take one part in this many. It may fall behind that
+/// by the time of so many bytes, which covers the pieces that come together, and by this long between two calls.
+pub(crate) const SNAPSHOT_LINE_PARTS: usize = 4;
+pub(crate) const SNAPSHOT_LEAD_BYTES: usize = 1_500_000;
+pub(crate) const SNAPSHOT_CALL_GAP: Duration = ms(200);
 /// A host keeps the rest of an answer this long for a `More`. Two full blocks take that on the slowest line.
 pub const ANSWER_KEPT_FOR: Duration = secs(120);
 /// Bytes of answers that may wait for the uplink.

@@ -161,17 +161,9 @@ impl Budget {
         }
     }
 
-    /// A piece has come of a snapshot that will make the history below it needless. History gets no room while
-    /// such pieces take a quarter of the line, so a snapshot that is withheld or trickles holds up no replay.
-    pub fn hold_history(&mut self, now: Duration, bytes: usize) {
-        let earned = self.time_for(4 * bytes);
-        // Pieces that share the line end together, and must hold it until the next few do.
-        let until = (self.history_held_until.max(now) + earned).min(now + 3 * earned);
-        self.history_held_until = self.history_held_until.max(until);
-    }
-
-    pub fn release_history(&mut self) {
-        self.history_held_until = Duration::ZERO;
+    /// History gets no room until then, because a snapshot is coming that will make it needless.
+    pub fn hold_history(&mut self, until: Duration) {
+        self.history_held_until = until;
     }
 
     /// Bytes have come that answer a request which was withdrawn.

@@ -81,24 +81,6 @@ fn new_blocks_go_before_the_rest() {
 }
 
 #[test]
-fn history_waits_for_a_snapshot_that_flows_and_not_for_one_that_trickles_or_stops() {
-    let share_of_time_with_room = |snapshot_rate| {
-        let mut node = Node::on_line(125_000);
-        node.ask(0..8, 0);
-        let has_room = (0..100).filter(|_| {
-            node.budget.hold_history(node.now, CHUNK);
-            node.now += time_at(snapshot_rate, CHUNK);
-            node.rooms()[1]
-        });
-        let percent = has_room.count();
-        node.now += BUDGET_TIME;
-        assert!(node.rooms()[1]);
-        percent
-    };
-    assert_eq!([60_000, 20_000].map(share_of_time_with_room), [0, 100]);
-}
-
-#[test]
 fn peers_that_withhold_do_not_sit_on_the_budget() {
     let mut node = Node::default();
     node.ask(0..8, 10 * BUNDLE);

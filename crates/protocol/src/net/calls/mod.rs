@@ -6,6 +6,7 @@
 
 mod call;
 mod host;
+mod lead;
 mod table;
 
 use std::time::Duration;
@@ -64,6 +65,7 @@ impl Machine {
                 self.calls.send(&mut self.out, id, room);
             }
         }
+        self.calls.hold_replay(&mut self.out);
         self.calls.set_alarm(&self.out);
     }
 

@@ -7,9 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::call::{Call, Stage};
+use super::lead::Lead;
 use crate::limits::{
     CALLS_AT_ONCE, CALLS_TIME, LEAST_CALL_WINDOW, MAX_MESSAGE_BYTES, OPEN_CALLS,
-    PROMPT_CALL_PLACES, PROMPT_CALL_WINDOW, SLOWEST_LINE,
+    PROMPT_CALL_PLACES, PROMPT_CALL_WINDOW, SLOWEST_LINE, SNAPSHOT_CALL_GAP,
 };
 use crate::net::budget::{Class, time_at};
 use crate::outbox::Outbox;
@@ -21,6 +22,7 @@ pub(crate) struct Calls {
     open: BTreeMap<u64, Call>,
     /// The same calls, in the order in which they get room.
     order: Vec<u64>,
+    lead: Option<Lead>,
     alarm: Alarm,
 }
 
@@ -245,12 +247,11 @@ impl Calls {
         let Some(call) = self.open.remove(&id) else { return };
         self.order.retain(|other| *other != id);
         call.peer.into_iter().for_each(|peer| self.report_debt(out, peer));
-        if call.outruns_replay() {
-            match &body {
-                _ if !self.open.values().any(Call::outruns_replay) => out.budget.release_history(),
-                Some(piece) => out.budget.hold_history(out.now, piece.len().min(call.terms.bytes)),
-                None => {}
-            }
+        if let Some(lead) = self.lead.as_mut().filter(|_| call.outruns_replay()) {
+            let bytes = body.as_ref().map_or(0, |piece| piece.len().min(call.terms.bytes));
+            lead.on_piece(out.now, &out.budget, bytes);
+            // That is renewed if another call is open, or follows at once.
+            out.budget.hold_history(lead.until(&out.budget).min(out.now + SNAPSHOT_CALL_GAP));
         }
         if !matches!(call.stage, Stage::Withdrawn) {
             out.event(Event::Answered { call: id, body });
@@ -285,6 +286,13 @@ impl Calls {
             }
         }
         silent
+    }
+
+    pub(super) fn hold_replay(&mut self, out: &mut Outbox) {
+        if self.open.values().any(Call::outruns_replay) {
+            let lead = self.lead.get_or_insert(Lead::new(out.now));
+            out.budget.hold_history(lead.until(&out.budget));
+        }
     }
 
     pub(super) fn set_alarm(&mut self, out: &Outbox) {

@@ -236,9 +236,10 @@ fn a_replay_asks_for_no_blocks_while_a_snapshot_comes_and_goes_on_when_that_stop
     assert!(asks_for_blocks(after_a_piece(Urgency::Bulk).hear_holds(0, "a40")));
     let [mut withheld, mut refused] = [Urgency::Newest; 2].map(after_a_piece);
     assert!(!asks_for_blocks(withheld.hear_holds(0, "a40")));
-    assert!(asks_for_blocks(withheld.run_for(Duration::from_secs(3), PROMPT)));
+    assert!(asks_for_blocks(withheld.run_for(Duration::from_secs(7), PROMPT)));
     refused.hear_holds(0, "a40");
-    assert!(asks_for_blocks(refused.hear(1, Message::Answer { call: 1, body: None })));
+    refused.hear(1, Message::Answer { call: 1, body: None });
+    assert!(asks_for_blocks(refused.run_for(SILENCE, PROMPT)));
 }
 
 #[test]
