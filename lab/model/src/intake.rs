@@ -45,7 +45,7 @@ impl Intake {
                 RunPart { .. } | Bundle { .. } | Outline { .. } | Slice { .. } => Purpose::Unused,
                 Headers { .. } | Tip { .. } | Advance { .. } => Purpose::Headers,
                 Statements(_) => Purpose::Statements,
-                Answer { .. } => Purpose::Lookups,
+                Answer { .. } | AnswerPart { .. } => Purpose::Lookups,
                 _ => Purpose::Other,
             },
             _ => Purpose::Other,

@@ -287,7 +287,7 @@ impl HeaderSync {
         self.give_up_header(cx, id, want);
     }
 
-    /// A reply after its time-out is no fault. On a slow line every full batch is late, so one that
+    /// A reply after its time-out is no fault. On a slow line every long batch is late, so one that
     /// extends the target is kept. The peer's debts stand, and it is asked again only if it led.
     fn on_late_headers(
         &mut self,
@@ -297,7 +297,7 @@ impl HeaderSync {
         headers: &[Header],
     ) {
         let want = cx.peers.get_mut(&id).and_then(|peer| peer.headers.overdue.take());
-        let Some(want) = want.filter(|_| headers.len() == MAX_HEADERS) else { return };
+        let Some(want) = want.filter(|_| headers.len() <= MAX_HEADERS) else { return };
         if parent != cx.target.id() || !cx.may_check_headers(id) {
             return;
         }
