@@ -111,7 +111,7 @@ The price is 3% more bytes for the slices' branches, and up to 12% more on a mob
 | No further copies of the book's best rows until the node is synced | About 60 KB less on real mobile lines, with slices on. Nothing in the model | No: unproved |
 | Slices for the last 16 blocks of any catch-up | Not measured. The tests of a full line, which allow no second copy, do not serve slices | No |
 
-### What stands in the way
+### What stood in the way
 
 - **Four round trips before any data:** 0.35 s on cable and 0.66 on a mobile line. One would go if relays could be asked for blocks by height with the `Hello`.
 - **Windows.** With slices, cable still takes 0.45 to 0.5 s from the first data to the last. The first round trip brings only outlines, and each window then starts at 32 KB.
@@ -120,3 +120,71 @@ The price is 3% more bytes for the slices' branches, and up to 12% more on a mob
 - **The preview** takes a round trip after the node is ready: 0.16 s on cable and 0.2 on mobile lines, with the order.
 
 A line that returns or changes was not examined.
+
+## Two round trips fewer
+
+A nap until bought took 0.83 s on cable and 2.18 s at the p99, for targets of 0.56 and 1.7. We traced every input and output of 33 real wakes. The list above was partly wrong:
+
+- Known relays were dialled at once, but only after a sleep of 60 s. After 40 s the connections had timed out too, and the node waited a round trip for referrals.
+- A node without UDP does not wait for datagrams at a wake, only at a start. What cost it a second was a lost SYN.
+- A relay that connected just before the first datagram's answer was asked for nothing until its welcome.
+- A sleep counted as a late timer. A node that had been 4 ms late on average then seemed short of processor time, and took whole bundles.
+
+Two changes each take out a round trip. The [*advance*](../docs/spec/swarm.md#catching-up) has relays send the headers and two pieces of each block with their welcome. And an order that is refused during a short catch-up asks for its shortlists at once, in place of the empty calls that only opened the connections.
+
+Headers in the datagram were no option for ten blocks, since providers would pay for them in every storm. The advance asks only relays.
+
+### Each change alone
+
+These are real processes: 100 nodes, of which 55 wake after ten blocks and 40 to 65 s, with twice the usual shares of mobile lines and of nodes without UDP. Eight to ten such runs shared a virtual machine with 32 cores that did nothing else, each with other [switches](attempts/nap-windows.patch).
+Threads queued for 6 to 10% of a wait, and the lab called some events void. Each cell has seeds 77301 to 77303, in seconds until bought. A p99 is the slowest of 55.
+
+| First sitting | Median on cable | Median on mobile lines | p99 | Kept |
+|---|---|---|---|---|
+| None | 0.88, 0.91, 0.80 | 2.03, 2.21, 1.97 | 2.35, 2.44, 2.47 | |
+| Known relays after a sleep of 15 s | 0.91, 0.94, 0.86 | 2.08, 2.18, 2.02 | 2.38, 2.52, 2.36 | Yes |
+| The advance | 0.78, 0.84, 0.74 | 1.98, 2.11, 2.04 | 2.15, 2.45, 2.34 | Yes |
+| Early shortlists | 0.80, 0.83, 0.78 | 2.02, 2.16, 1.87 | 2.41, 2.71, 2.18 | Yes |
+| **Those three** | 0.70, 0.75, 0.65 | 1.93, 1.86, 1.81 | 2.39, 2.19, 2.47 | |
+| The three, with the second SYN and [dials to providers up to 20 ms apart](attempts/nap-dial-pace.patch) | 0.72, 0.78, 0.68 | 1.84, 1.86, 1.81 | 2.18, 2.46, 2.19 | Not the spacing |
+| That, with a first QUIC window of 100 KB | 0.67, 0.75, 0.62 | 1.78, 1.90, 1.74 | 2.17, 2.52, 1.90 | No |
+| The row with the spacing, and [a second copy of the last 150 KB](attempts/nap-last-slices.patch) | 0.70, 0.72, 0.67 | 1.79, 1.84, 1.84 | 2.08, 2.11, 2.21 | No |
+
+| Second sitting | Median on cable | Median on mobile lines | p99 | Median without UDP | KB on mobile lines |
+|---|---|---|---|---|---|
+| None | 0.90, 0.86, 0.80 | 2.14, 2.16, 2.06 | 2.37, 2.50, 2.17 | 1.21, 1.17, 1.33 | 1,257 |
+| **All that was kept** | 0.70, 0.75, 0.66 | 1.91, 2.13, 1.87 | 2.60, 2.27, 2.38 | 0.89, 1.02, 0.88 | 1,306 |
+| That, less the known relays and the second SYN | 0.66, 0.66, 0.65 | 1.96, 1.92, 1.91 | 2.60, 2.35, 2.44 | 1.02, 1.08, 0.98 | 1,312 |
+| All, with up to 64 KB asked of each relay at first | 0.69, 0.71, 0.62 | 1.88, 1.92, 1.78 | 2.24, 2.51, 2.15 | 0.82, 0.99, 0.81 | 1,364 |
+| All, asking as soon as a window has any room | 0.70, 0.66, 0.65 | 2.00, 1.86, 1.95 | 2.36, 2.37, 2.37 | 0.88, 0.88, 0.98 | 1,360 |
+| All, with up to 96 KB, any room and a first QUIC window of 100 KB | 0.60, 0.66, 0.58 | 1.82, 1.89, 1.92 | 2.31, 2.80, 2.49 | 0.95, 0.97, 0.95 | 1,586 |
+
+**Cable gained 0.15 s and the mobile median about 0.2. The p99 did not move beyond its noise, and neither did a first start,** which knows no relay and has the headers from providers first.
+
+The known relays gain nothing on cable, and may cost 0.04 s. We keep them for nodes without UDP, which otherwise learn of relays only after three round trips. The second SYN and the sleep's lateness were not timed alone.
+The spacing gained about 0.03 s on mobile lines, and cost a start on cable 0.1. Larger windows reach 0.61 s on cable, but cost a mobile line a fifth more bytes in second copies. The second copy of the last slices costs 6% more bytes for 0.03 s.
+
+The model, with 300 nodes and one seed, gave the advance 0.07 s on cable and 0.11 on mobile lines. It shows nothing of the early shortlists, so **their effect on lost races in a crowd is unmeasured.** They are up to 1.5 s old when used, as a preview's already were.
+A purchase whose catch-up takes longer than that asks each provider for one shortlist more than before.
+
+### Harder wakes
+
+The first column is one run of 80 nodes on a busy machine, with twice the mobile lines. The second is three runs of 100 beside the second sitting. Both give the median and the p99 until ready.
+
+| Event | Before | After |
+|---|---|---|
+| A wake on [a branch that has lost](bugs/lost-branch-wake-awaits-review.md) | 2.30, 2.55 | 0.67 to 0.70, 1.79 to 2.02 |
+| A reorganisation of two blocks, [2 s after half of the fleet has gone to sleep](bugs/unsigned-branch-keeps-dead-feeds.md) | 0.72, 4.09 | 0.49 to 0.54, 0.93 to 1.14 |
+| A reorganisation of six blocks on a good day. Void | | 0.72 to 0.78, 1.36 to 1.70 |
+| The first block, 5 s after two providers stop and one hangs | | 1.51 to 1.52, 3.07 to 3.22 |
+| A wake within 16 s after one provider has hung | 9.02, 9.02 | Not repeated |
+| A reorganisation of six blocks, 18 s after two providers have stopped, while a third hangs | 5.98, 14.99 | Not repeated |
+
+The 9 s are the round's deadline, which must not shrink, so that wait ends sooner only once monitors call the provider down. The last row was not traced. Its tokens alone took 2.37 and 4.82.
+
+## What stands in the way
+
+- **0.56 s on cable, now 0.70.** The first data comes at 0.19 s, and the order takes 0.09 after the last. Between them each connection starts at 40 KB a round trip. With 1% loss most flows also lose a packet, which holds up all their later slices for 0.12 to 0.16 s. A stream for each slice would confine that.
+- **1.7 s at the p99, now 2.3 to 2.6 with 11 mobile wakes in a run.** A mobile line needs 1.04 s for its 1.3 MB, after 0.3 to 0.5 s for two round trips, and 0.15 for the order. That leaves nothing for 2.5% loss, so only fewer bytes reach the target. 100 KB are tables, 50 to 90 KB best rows, and 50 to 100 KB second copies.
+- **1.3 times without UDP.** The medians are 1.27 to 1.36 times cable's, from 1.34 to 1.66, though that compares different lines. TCP takes a round trip more and starts at 14 KB. At a start it is 1.5 to 1.8 times, with the 0.25 s wait for datagrams.
+- **3 s at the first block of an outage,** now 3.1 to 3.2, and **1.3 s for a reorganisation,** now 1.4 to 1.7. Neither was traced. A mobile line's median for that reorganisation is itself 1.3 to 1.5.

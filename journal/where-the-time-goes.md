@@ -91,7 +91,7 @@ It is one run of each, with 60 wakes, so the 99% is the last. Every promise held
 **A good day's wake shows no gain beyond the noise.** The bad day and the start were about a tenth quicker at the median. The slowest five were on mobile lines in both runs.
 Before, the slowest two had each lost over half a second on their last block. After, the slowest lost most on its headers.
 
-So only mobile lines are within twice the limit, and cable is at three and a half times. [Four round trips and small windows](naps.md#what-stands-in-the-way) stand in the way.
+So only mobile lines are within twice the limit, and cable is at three and a half times. [Four round trips and small windows](naps.md#what-stood-in-the-way) stand in the way.
 
 ## Release 0.7.0, on cores to spare
 
