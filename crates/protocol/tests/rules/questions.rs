@@ -59,19 +59,21 @@ fn a_node_that_wakes_one_block_behind_has_its_header_from_the_first_answer() {
 /// The honest provider's heavier branch stops the node, although the liars outnumber it.
 #[test]
 fn a_split_just_after_the_answer_to_a_probe_does_not_hide_that_providers_work() {
-    let mut bench = Bench::new(7);
-    bench.providers[2..].iter_mut().for_each(|it| (it.full, it.is_unrelayed) = (true, true));
-    bench.wait(30);
-    bench.change(3..7, |script| script.mute = true);
-    bench.wait(60);
-    bench.fork("v", "a1", 7);
-    bench.fork("x", "a1", 6);
-    (bench.providers[2].tip, bench.providers[2].dial_takes) = ("v8".into(), DIAL_AFTER / 2);
-    while bench.machine.providers()[2].tip != Some(bench.block("v8").id()) {
+    let mut bench = among_the_full(7);
+    bench.providers[2].is_unrelayed = true;
+    bench.providers[3..].iter_mut().for_each(|script| script.mute = true);
+    bench.wait(90);
+    bench.fork("v", "a0", 7);
+    bench.fork("x", "a0", 6);
+    (bench.providers[2].tip, bench.providers[2].dial_takes) = ("v7".into(), DIAL_AFTER / 2);
+    bench.udp.asked.clear();
+    while asked_of(&bench, 2).is_empty() {
         bench.wait_tenths(1);
     }
-    bench.change(2..3, |script| script.mute = true);
-    bench.reach(0..2, "x7");
+    bench.wait_tenths(6);
+    bench.hang_up(2);
+    bench.change(2..3, |script| (script.mute, script.teases) = (true, true));
+    bench.reach(0..2, "x6");
     crate::notes::assert_shows_no_invalid_block(&mut bench);
 }
 
