@@ -9,6 +9,25 @@ A trace showed that slow nodes waited for the block's bytes, on TCP flows in bac
 
 Every run below shared its machine with builds, at a load of 80 to 190 on 32 cores. Six runs in which the lines delivered many packets late were thrown away. Each figure is from one run unless a range is given.
 
+## The result
+
+**Both targets are still missed.** Each row is one run of 200 nodes. The later builds are debug ones.
+
+| Build | Longest unsynced | With UDP | Nodes over 60 s | Sent, in blocks | Turned to TCP | The full block's median |
+|---|---|---|---|---|---|---|
+| Before | 108 s | 59 s | 3 | About 4.3 | 135 | 27 s |
+| With this page's changes | 84 s | 63 s | 6 | 3.83 | 0 | 32 s |
+| And the downlink's budget | 106 s | 51 s | 3 | 3.29 | 0 | 30 s |
+| The same, a few commits later | 63 s | 52 s | 1 | 3.28 | 0 | 32 s |
+
+The longest time is jumpy: a node that lacks the full block when the reorganisation comes, after 63 s, waits for that too. With 96 nodes it was 108 s before, 54 s with most of these changes, and 116 s with the budget.
+
+**What stands in the way is what a node is sent.** [Counted by kind](attempts/jam-tally.patch) in the minute after the full block, the mean node got 549 KB of new slices, 261 KB of repeated ones, 114 KB of services' answers and 72 KB of statements.
+That is 1.8 blocks. Headers and the random loss make it 2.4 before any queue overflows, so twice the block needs 1.5 at most. Relays got three to four times as many repeats as leaves.
+
+The slowest nodes nearly all lack UDP, and their flows lose to QUIC's for as long as the links are full. [Three cures for them alone](attempts/more-tcp-flows-in-a-jam.patch) gained nothing with 96 nodes: 16 more hosts gave 140 s,
+no budget and more patience gave 107 s, and all together 107 s.
+
 ## A full line is not blocked UDP
 
 | Option | Verdict |
