@@ -19,6 +19,7 @@ Every run below shared its machine with builds, at a load of 80 to 190 on 32 cor
 | With this page's changes | 84 s | 63 s | 6 | 3.83 | 0 | 32 s |
 | And the downlink's budget | 106 s | 51 s | 3 | 3.29 | 0 | 30 s |
 | The same, a few commits later | 63 s | 52 s | 1 | 3.28 | 0 | 32 s |
+| And again, at `0e02e05e` | 103 s | 56 s | 4 | 3.36 | 2 | 31 s |
 
 The longest time is jumpy: a node that lacks the full block when the reorganisation comes, after 63 s, waits for that too. With 96 nodes it was 108 s before, 54 s with most of these changes, and 116 s with the budget.
 

@@ -18,7 +18,7 @@ They reached 336,000 probes and 157,000 dials a second, and kept the links full 
 
 [A trace on one machine](../the-jam.md) showed that slow nodes wait for the block's bytes. Nodes took a full line for blocked UDP, TCP flows sat in back-off, and QUIC flows overflowed the links, starved and timed out. Those are mended, and a datagram now brings a near tip's header.
 
-In that script no node turns to TCP any more, and the fleet sends 3.3 times the block's bytes in place of 4.3. The target is twice. The longest time unsynced is 63 to 106 s, against a target of 60, and the calls of the tests above are unchanged.
+In that script at most 2 nodes of 200 now turn to TCP, and the fleet sends 3.3 times the block's bytes in place of 4.3. The target is twice. The longest time unsynced is 63 to 106 s, against a target of 60, and the calls of the tests above are unchanged.
 
 ## An attempt
 
