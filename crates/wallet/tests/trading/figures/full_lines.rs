@@ -37,7 +37,9 @@ fn a_full_line_sends_no_question_to_a_second_provider() {
     fill(&mut line, 100);
     pass(&mut line, &world, &mut trader, ALL, 110);
     assert!(is_current(&world, &mut trader));
-    assert_eq!(line.withdrawn, 0);
+    let copies = |query| line.count(|it| it == query);
+    let mut openings = line.providers.iter().flat_map(|it| &it.asked).filter(|it| is_opening(it));
+    assert!(openings.all(|query| copies(query) == 1));
 }
 
 #[test]
