@@ -444,3 +444,15 @@ fn a_relay_that_asks_for_a_new_block_without_end_cannot_keep_it_from_a_leaf() {
     }
     assert_eq!((to_leaf, &provider.closed[..].contains(&relay)), (20, &false));
 }
+
+#[test]
+fn history_begins_in_pieces_that_the_slowest_line_carries_in_a_quarter_of_a_second() {
+    let blocks = Blocks::new();
+    let mut provider = Host::provider(&blocks);
+    let peer = provider.visitors(MODEST, 1)[0];
+    provider.hear(peer, Message::GetBundle { block: blocks["a1"].id(), waited_ms: 0 });
+    (0..20).for_each(|_| provider.pass(10_000));
+    let is_short =
+        |it: &Message| matches!(it, Message::Bundle { bytes, .. } if bytes.len() <= 4_000);
+    assert_eq!(provider.sent_to(peer, is_short), 13);
+}

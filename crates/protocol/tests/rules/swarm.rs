@@ -528,3 +528,13 @@ fn a_leaf_turns_to_a_provider_within_three_seconds_if_its_relays_are_gone_and_no
         assert_eq!(leaf.rescues > 0, !are_alive);
     }
 }
+
+#[test]
+fn an_expelled_relay_is_dialled_again_only_after_ten_minutes() {
+    let mut leaf = Leaf { are_alive: true, ..Leaf::new(Role::Leaf) };
+    leaf.give(Input::Command(Command::Expel { peer: leaf.relays[0] }));
+    leaf.run_for(Duration::from_secs(590), Duration::ZERO);
+    assert_eq!(leaf.relays.len(), 2);
+    leaf.run_for(Duration::from_secs(200), Duration::ZERO);
+    assert_eq!(leaf.relays.len(), 3);
+}
