@@ -1,11 +1,11 @@
 # throttled-laptop-never-catches-up: on 128 kbit/s a laptop never catches up, and expels honest peers
 
-- **State:** open
-- **Test:** `tests/open-bugs/lines/throttled-laptop-never-catches-up.py`, which is run by hand
+- **State:** fixed
+- **Test:** `crates/protocol/tests/rules/swarm/ladder.rs::a_clean_line_is_kept_full_and_a_slow_one_by_few_relays_at_a_time`, `crates/protocol/tests/rules/shares.rs::history_begins_in_pieces_that_the_slowest_line_carries_in_a_quarter_of_a_second`
 - **Found by:** a model that tested 0.7.0 on slow lines
 
-A laptop on 128 kbit/s returns after 36 mean blocks, which are four minutes of its line. After 546 s the line has carried 8.7 MB, and it has applied 0 to 8 blocks while 8 more were mined. It has expelled over 100 honest peers. `--metered` does not help. A laptop that stayed on such a line follows the chain. At 256 kbit/s the catch-up takes three times the bytes.
+A laptop on 128 kbit/s returned after 36 mean blocks, which are four minutes of its line. After 546 s the line had carried 8.7 MB, and it had applied 0 to 8 blocks while 8 more were mined. It had expelled over 100 honest peers.
 
-**Cause.** Every supplier is asked for at least one whole bundle, however full the line (`crates/protocol/src/net/download/assign.rs`). Only a finished message counts as delivery, so after 20 s each is expelled and its bytes are lost (`crates/protocol/src/net/download/mod.rs`). Rescues add more flows. A time-out of 60 s did not cure it.
+**Cause.** Every supplier was asked for at least one whole bundle, however full the line. Only a finished message counted as delivery, so after 20 s each was expelled and its bytes were lost. Rescues added more flows, and every slow dial started another.
 
-The cure is one budget for the downlink, with deadlines that go by progress. It has not been built.
+**Fix.** [One budget for the downlink](../downlink-budget.md), with deadlines that go by progress, short pieces and fewer dials. The same laptops are synced after 294 to 332 s, and their lines carry 4.8 to 5.2 MB.

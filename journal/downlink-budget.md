@@ -1,0 +1,66 @@
+# One budget for the downlink
+
+## The problem
+
+A laptop on 128 kbit/s [never caught up](bugs/throttled-laptop-never-catches-up.md). Each supplier was asked for at least one bundle, only whole messages of up to 160 KB counted as progress, and
+after 20 s without one the supplier was expelled with its bytes. Each fetcher of the wallet had the same habits, with deadlines of its own.
+
+The hard part is that a full line and peers that all trickle look alike. Whatever makes a node patient on the first can be bought by the second.
+
+## The design
+
+[The specification](../docs/spec/swarm.md#the-downlinks-budget) has the rules, and `crates/protocol/src/net/budget` the code. Fetchers report what each peer owes as a total, which they count
+anew from their own tables, so no path can leak room. Every clock of a peer is a time up to which its bytes have paid for a pace. A byte now and then therefore buys only a byte's worth of patience.
+
+| The trap | What handles it |
+|---|---|
+| A peer sits on the budget | What it owes counts only while it sends half of its share, or while others bring four fifths of the rate |
+| Tricklers make the line look full | Each byte buys only twice its own time at the measured rate |
+| They make it look slow | A peer that has shown more keeps the rate up, until it is slow too or has gone unasked for 4 s. One slow peer lowers nothing |
+| Junk passes for progress | Only what answers an open request pays. Everything that arrives is measured |
+| All suppliers are slow | The node still visits one further host in 15 to 30 s, and an untried peer is forecast to be quick |
+
+## What each step gained
+
+The real runs have 77 nodes and 14 providers in network namespaces, of which four laptops return after 36 mean blocks, with wallets in use and a new block every 63 s.
+Each row is one run, on a machine with a load of 70 to 190. The rig found its own packets on time in the two that finished.
+
+| On 128 kbit/s | Blocks applied after 63, 126 and 189 s | Synced after | Expelled by each |
+|---|---|---|---|
+| Release 0.7.0, as its tester ran it | 0 to 8 after 546 s | Never | Over 100 |
+| The budget, and pieces from 4 KB | 0, 0 and 0 | Stopped at 210 s | 3 to 9 |
+| And few rescues on a slow line | 0, 0 to 1 and 0 to 1. After 378 s, 1 to 15 | Stopped | Not counted |
+| And slow handshakes, the rule of four fifths, and [calls](../docs/spec/swarm.md#calls) on the budget | 0 to 5, 6 to 11 and 20 to 23 | **294 to 332 s** | 0 or 1 |
+
+The last row's three changes were not measured apart. In the third row's trace, a laptop made about 90 dials in its first 25 s and received under 60 KB of messages. Each dial that took 700 ms
+started another, and the budget sees no handshake's bytes. Then the wallet's answers took 700 KB of the first 1,300. With ten bundles under way, heartbeats were late, and visits to all providers followed every 20 s.
+
+The laptops' lines carried 4.8 to 5.2 MB for 41 blocks of about 108 KB, which is 1.1 to 1.2 times their bytes and time. On 256 kbit/s they took 135 to 144 s and 4.3 to 4.6 MB for 38 blocks, and expelled nobody.
+
+VARIANTS
+
+### Quick lines
+
+These are modelled, with 500 nodes and seed 1, as median and p99 in seconds. The second build also has that day's other changes, of which those to naps matter most.
+
+QUICK
+
+## What failed
+
+`swarm/ladder.rs` among the protocol's tests found the first four. It fetches 4 MB, which takes 250 s on 128 kbit/s.
+
+- **Counting all that peers owe until they are late.** Seven relays that sent 2 KB a second each took the rate down to its floor of 64 kbit/s, and then passed for a full line. The catch-up took 483 s, and 383 s with the floor doubled.
+- **Counting only what flows.** That gave 295 s. But on a first-in, first-out line most requests don't flow, so the budget bound nothing, and 3 of 24 full blocks came twice. Hence the rule of four fifths.
+- **Releasing room after one missed turn** kept 4.7 relays sending on a clean line. After four turns it was 2.2, but the tricklers then cost 225 s on 256 kbit/s, against 160. Two turns are kept.
+- **No second copy at all on a full line.** A block that a relay sat on while it sent others then cost 1.18 times the line's time. A request that its peer has passed over is no longer excused.
+- **The same patience for a new block's slices.** They are over before a quick line is measured, so they seemed to fill it. The p99 of `bad-relays` went from 1.71 to 2.24 s, and the median of `home-block` from 0.82 to 0.90.
+- **Holding back dials only while the line is full and the budget spent.** Both flicker, and each gap let a burst of 20 dials through.
+
+The model can't show this bug. It books a node's processor from the moment at which a message enters the line, so a node on a slow line seems short of processor time, and is patient for that reason.
+
+## What is left
+
+- Peers that together send 112 kbit/s can pass for a line of that rate. With seven such relays of eight, a catch-up on 256 kbit/s took 1.7 times its line's time. Beside a quick line the honest relay exposes them at once.
+- A first burst is sized for 2 Mbit/s, and a bundle of unknown length counts as a mean one.
+- Stripes are asked of every relay however slow the line is. They are needed anyway, but make eight flows where two would do.
+- The budget sees messages, and not packets. Traffic of others on the line shows only as a lower rate.
