@@ -37,13 +37,31 @@ started another, and the budget sees no handshake's bytes. Then the wallet's ans
 
 The laptops' lines carried 4.8 to 5.2 MB for 41 blocks of about 108 KB, which is 1.1 to 1.2 times their bytes and time. On 256 kbit/s they took 135 to 144 s and 4.3 to 4.6 MB for 38 blocks, and expelled nobody.
 
-VARIANTS
+Two more runs on 128 kbit/s met the target for time, which is 1.5 times the line's and 30 s, but not always the one of 1.3 times the bytes. Those count the wallet's answers, handshakes and statements too.
+
+| The laptops lack | The blocks' bytes and time | Synced after | The line carried |
+|---|---|---|---|
+| 10 mean blocks, with 2% loss, and 1 more comes | 1.2 MB, 74 s | 88 to 105 s | 1.4 to 1.7 MB |
+| 6 full blocks, and 5 mean ones come | 4.1 MB, 253 s | 349 to 373 s | 5.6 to 6.0 MB |
 
 ### Quick lines
 
 These are modelled, with 500 nodes and seed 1, as median and p99 in seconds. The second build also has that day's other changes, of which those to naps matter most.
 
-QUICK
+| Scenario | Before (70e2a9fb) | After (cb6d1f78) |
+|---|---|---|
+| `full-block` | 1.24, 1.41 | 1.24, 1.40 |
+| `bad-relays`, full blocks | 1.44, 1.71 | 1.44, 1.75 |
+| `bad-relays`, mean blocks | 0.39, 0.75 | 0.39, 0.71 |
+| `relays-vanish` | 1.58, 1.91 | 1.59, 1.92 |
+| `reorg-storm-full` | 2.80, 3.41 | 2.86, 3.54 |
+| `release-storm` | 4.86, 9.73 | 4.54, 9.98 |
+| `home-block` | 0.82, 1.34 | 0.80, 1.33 |
+| `home-wake` | 1.79, 10.61 | 1.82, 10.61 |
+| `home-weekend` | 6.34, 54.8 | 6.34, 54.9 |
+| `nap-and-buy` | 0.90, 2.26 | 0.80, 2.19 |
+
+One purchase of 300 on `nap-and-buy`'s bad day took 7.0 s, where the slowest had taken 3.0. We did not trace it. In `release-storm` a node's unused bytes rose from 82 to 178 KB.
 
 ## What failed
 
@@ -62,5 +80,7 @@ The model can't show this bug. It books a node's processor from the moment at wh
 
 - Peers that together send 112 kbit/s can pass for a line of that rate. With seven such relays of eight, a catch-up on 256 kbit/s took 1.7 times its line's time. Beside a quick line the honest relay exposes them at once.
 - A first burst is sized for 2 Mbit/s, and a bundle of unknown length counts as a mean one.
+- Up to 20 blocks come as slices in a random order, so on a slow line the ledger does not move until nearly all are here.
+- Headers are fetched outside the budget, with hedges of their own.
 - Stripes are asked of every relay however slow the line is. They are needed anyway, but make eight flows where two would do.
 - The budget sees messages, and not packets. Traffic of others on the line shows only as a lower rate.
