@@ -616,6 +616,8 @@ pub(crate) const SLOW_HANDSHAKE: Duration = secs(1);
 pub(crate) const SLOW_HANDSHAKES_COUNT_FOR: Duration = secs(10);
 /// On a quicker line, new blocks are raced as if it had room until they have taken this long.
 pub(crate) const NEW_BLOCK_TAKES: Duration = secs(2);
+/// On a slow one, a second copy of a slice need never promise to save more than this.
+pub(crate) const LONGEST_STALL: Duration = secs(8);
 /// A node keeps asked of all its peers together what its line carries in this time.
 pub(crate) const BUDGET_TIME: Duration = secs(4);
 /// The least bytes and time in a sample that raises the line's rate, and in one that lowers it.

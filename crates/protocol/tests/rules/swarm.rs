@@ -530,6 +530,26 @@ fn a_leaf_turns_to_a_provider_within_three_seconds_if_its_relays_are_gone_and_no
 }
 
 #[test]
+fn a_stalled_stripe_is_taken_over_later_on_a_slow_line_but_within_seconds() {
+    let mut leaf = Leaf::striped();
+    leaf.hear_outline(0);
+    (0..2).for_each(|relay| drop(leaf.hear_holds(relay, "a1")));
+    let (block, form, bytes) = (leaf.blocks["a1"].id(), Form::Plain, Bytes::from(vec![0; 8_000]));
+    for index in 0..11 {
+        leaf.now += Duration::from_millis(900);
+        leaf.hear(
+            usize::from(index % 2),
+            Message::Slice { block, index, form, bytes: bytes.clone() },
+        );
+    }
+    let mut asks_within = |seconds| {
+        let sent = leaf.run_for(Duration::from_secs(seconds), Duration::ZERO);
+        sent.iter().any(|(_, it)| matches!(it, Message::GetSlices { .. }))
+    };
+    assert_eq!([asks_within(9), asks_within(6)], [false, true]);
+}
+
+#[test]
 fn an_expelled_relay_is_dialled_again_only_after_ten_minutes() {
     let mut leaf = Leaf { are_alive: true, ..Leaf::new(Role::Leaf) };
     leaf.give(Input::Command(Command::Expel { peer: leaf.relays[0] }));

@@ -166,7 +166,7 @@ impl Scheduler {
         peers: &[PeerId],
         may_race: bool,
     ) -> bool {
-        let is_line_measured = self.is_line_measured(out);
+        let (is_line_measured, stall) = (self.is_line_measured(out), self.usual_stall(out));
         let Some(wanted) = self.wanted.get_mut(&height) else { return false };
         let missing = wanted.missing() - if may_race { Pieces::NONE } else { wanted.asked() };
         if missing.is_empty() {
@@ -185,6 +185,7 @@ impl Scheduler {
             (bytes, Duration::ZERO)
         };
         let margin = race_margin(out, to_beat);
+        let margin = if missing.bundle { margin } else { margin.max(stall) };
         let is_straggler = wanted.all_slices().is_some() && (missing - wanted.asked()).is_empty();
 
         let mut offers: Vec<_> = (peers.iter().map(|id| (*id, &self.suppliers[id])))

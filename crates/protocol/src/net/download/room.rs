@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::Scheduler;
 use super::supplier::Supplier;
-use crate::limits::NEW_BLOCK_TAKES;
+use crate::limits::{LONGEST_STALL, NEW_BLOCK_TAKES};
 use crate::net::budget::Class;
 use crate::net::peer::Kind;
 use crate::outbox::Outbox;
@@ -45,6 +45,13 @@ impl Scheduler {
     pub(super) fn is_line_measured(&self, out: &Outbox) -> bool {
         let has_lasted = self.behind_since.is_some_and(|since| out.now >= since + NEW_BLOCK_TAKES);
         has_lasted || out.budget.is_slow(out.now)
+    }
+
+    /// On a slow line that loses packets, every flow stalls now and then, and a cancellation comes too late to
+    /// save the bytes. So a second copy of a slice must promise to save half of the time that the node has waited.
+    pub(super) fn usual_stall(&self, out: &Outbox) -> Duration {
+        let since = self.behind_since.filter(|_| out.budget.is_slow(out.now));
+        since.map_or(Duration::ZERO, |since| ((out.now - since) / 2).min(LONGEST_STALL))
     }
 
     /// Reports the backlogs before anything more is asked for, and reads the room and who is late.
