@@ -63,6 +63,19 @@ These are modelled, with 500 nodes and seed 1, as median and p99 in seconds. The
 
 One purchase of 300 on `nap-and-buy`'s bad day took 7.0 s, where the slowest had taken 3.0. We did not trace it. In `release-storm` a node's unused bytes rose from 82 to 178 KB.
 
+### The jam
+
+`jam.py` gives 96 real nodes 20 KB/s each on shared links that lose a fifth of all packets, and mines a full block. The target was that the fleet sends at most twice the block's bytes, and **it is missed.**
+Every flow stalls there, so slices were still asked for twice. These are single runs, two at a time, with a load of about 200. The figures are multiples of the block's bytes, for one node.
+
+| A second copy of a slice must save | Sent | Received as messages | Median wait |
+|---|---|---|---|
+| A turn on the line | 3.4 | 1.81 | 52 s |
+| **Half of the wait so far, up to 8 s, on a line measured as slow** | 3.1 and 3.2 | 1.67 and 1.69 | 45 and 48 s |
+| The same for bundles too, on any line after 2 s | 2.8 | 1.53 | 41 s |
+
+The last row was not kept, since on a quick line it would let each relay that withholds cost up to 8 s. It is `attempts/race-margin-on-any-line.patch`. In every row, most nodes without UDP took over 62 s.
+
 ## What failed
 
 `swarm/ladder.rs` among the protocol's tests found the first four. It fetches 4 MB, which takes 250 s on 128 kbit/s.
