@@ -117,3 +117,15 @@ fn one_slow_peer_and_a_crawl_of_many_say_nothing_of_the_line() {
         assert!(node.budget.fails_at(PeerId(7), Class::History) < node.now);
     }
 }
+
+#[test]
+fn long_messages_that_end_together_do_not_pass_for_a_quick_line() {
+    // Ten flows share 1 MB/s, so their messages end within half a second in every 1.6 s.
+    let mut node = Node::default();
+    node.ask(0..10, 10 * BUNDLE);
+    for message in 0..100 {
+        let now = Duration::from_millis(message / 10 * 1_600 + 1_150 + message % 10 * 50);
+        node.budget.on_arrival(now, 160_000);
+    }
+    assert!((900_000..1_500_000).contains(&node.budget.rate()), "{}", node.budget.rate());
+}
