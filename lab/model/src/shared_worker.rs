@@ -90,8 +90,9 @@ impl SharedPool {
 #[derive(Clone)]
 pub struct Saved {
     pub tip: Chain,
-    /// No bundle below this height is in the log.
+    /// Every bundle from this height is in the log, and so are those before its first proven block.
     pub logged_from: u32,
+    pub logged_before: std::ops::Range<u32>,
     /// The tips of abandoned branches, whose bundles are still in the log.
     pub abandoned: Vec<Chain>,
     /// The blocks that came by run proofs. A shared worker takes only true ones.
@@ -104,6 +105,7 @@ impl Saved {
     pub fn new(from: &Chain, tip: Chain) -> Self {
         Self {
             logged_from: from.height() + 1,
+            logged_before: 0..0,
             tip,
             abandoned: Vec::new(),
             proven: None,
@@ -175,7 +177,8 @@ impl Saved {
 
     fn has_logged(&self, block: BlockId, commons: &Commons) -> bool {
         let mut tips = std::iter::once(&self.tip).chain(&self.abandoned);
-        block.height >= self.logged_from && tips.any(|tip| commons.catalogue.is_on(block, tip))
+        (block.height >= self.logged_from || self.logged_before.contains(&block.height))
+            && tips.any(|tip| commons.catalogue.is_on(block, tip))
     }
 }
 
@@ -430,6 +433,9 @@ impl SharedWorker {
         let saved = &mut self.saved;
         saved.tip = mined.chain.clone();
         if is_proven {
+            if saved.logged_before.is_empty() {
+                saved.logged_before = saved.logged_from..block.height;
+            }
             saved.proven = Some(Proven::extend(saved.proven, block.height, mined.ledger));
         }
         saved.logged_from =

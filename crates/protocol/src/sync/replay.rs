@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_chain::{BlockId, Chain, Checkpoint};
+use kestrel_chain::{BlockId, Chain, Checkpoint, Span};
 
 use crate::limits::{FAULT_RETRY, HEADERS_AHEAD, QUEUED_APPLIES, REVALIDATE_BLOCKS};
 use crate::outbox::Outbox;
@@ -23,6 +23,9 @@ pub(crate) struct Replay {
     pub tip: Chain,
     /// Bundles from this height up to the tip are in the log.
     pub held_from: u32,
+    /// So are these, of the last span before its first proven run. A node that sets out from the same block needs
+    /// them, and that span may have no run, or too few blocks left to be worth one.
+    pub held_before_runs: Option<(u32, BlockId)>,
     /// Where the last rewind ended. That may have been a snapshot, with no views under it.
     pub rewound_to: u32,
     /// Checked bundles that wait for their turn.
@@ -44,6 +47,7 @@ impl Replay {
         Self {
             tip,
             held_from,
+            held_before_runs: None,
             rewound_to: 0,
             held: BTreeSet::new(),
             logged: None,
@@ -149,6 +153,15 @@ impl Replay {
         let Some(tip) = self.dequeue(block).or_else(|| known.cloned()) else { return false };
         self.held.remove(&block);
         self.logged.take_if(|logged| logged.height() <= block.height);
+        if held_from > block.height {
+            let last = self.tip.id();
+            let from = self.held_from.max(Span::of(last.height).first());
+            self.held_before_runs =
+                self.held_before_runs.or((from <= last.height).then_some((from, last)));
+        } else if held_from > self.held_from {
+            // The log drops its oldest bundles first.
+            self.held_before_runs = None;
+        }
         (self.tip, self.held_from, self.fault, self.refused) = (tip, held_from, None, None);
         true
     }
@@ -182,6 +195,7 @@ impl Replay {
         self.refused = has_stayed.then(|| toward.id());
         self.rewound_to = tip.height();
         self.held_from = self.held_from.min(tip.height() + 1);
+        self.held_before_runs.take_if(|(_, last)| last.height >= tip.height());
         let passed = self
             .held
             .extract_if(.., |block| tip.contains(*block) || block.height < tip.root_height());

@@ -190,7 +190,7 @@ impl Scheduler {
 
     pub fn on_holds(&mut self, view: &View, id: PeerId, from: u32, to: BlockId) {
         let Some(supplier) = self.supplier_mut(id).filter(|it| !it.gives_only_runs) else { return };
-        (supplier.holds, supplier.is_presumed) = (Some((from, to)), false);
+        supplier.on_holds(from, to);
         supplier.measure_reach(view);
     }
 

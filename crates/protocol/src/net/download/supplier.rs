@@ -1,5 +1,6 @@
 //! What one peer has offered, and how much it owes.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ pub(crate) struct Supplier {
     /// This node is a provider, and takes blocks only from its full node.
     pub gives_only_runs: bool,
     pub holds: Option<(u32, BlockId)>,
+    /// What it held before a gap that proven runs have left in its bundles.
+    held_before_gap: Range<u32>,
     /// That is only a guess, since the relay has yet to speak.
     pub(super) is_presumed: bool,
     pub runs: Arc<HeldRuns>,
@@ -96,6 +99,17 @@ impl Supplier {
         estimate.round_trip + estimate.wasted + silence + sending
     }
 
+    pub(super) fn on_holds(&mut self, from: u32, to: BlockId) {
+        let known = self.holds.filter(|_| !self.is_presumed && self.kind == Kind::Relay);
+        if let Some((first, last)) = known
+            && self.held_before_gap.is_empty()
+            && last.height.saturating_add(1) < from
+        {
+            self.held_before_gap = first..last.height + 1;
+        }
+        (self.holds, self.is_presumed) = (Some((from, to)), false);
+    }
+
     pub(super) fn measure_reach(&mut self, View { target, tree, .. }: &View) {
         if self.is_presumed {
             // The tip may not have reached it yet, and older blocks may be shorter as a run.
@@ -118,7 +132,9 @@ impl Supplier {
     /// Whether it holds the target's block at this height.
     pub(super) fn covers(&self, height: u32) -> bool {
         let is_held = !self.is_on_standby()
-            && self.holds.is_some_and(|(from, _)| (from..=self.reach).contains(&height));
+            && height <= self.reach
+            && (self.holds.is_some_and(|(from, _)| from <= height)
+                || self.held_before_gap.contains(&height));
         self.kind == Kind::Source || is_held && self.may_be_asked_for(height)
     }
 
@@ -194,6 +210,7 @@ impl Supplier {
         } else {
             self.strikes.0 = self.strikes.0.saturating_add(1);
             self.estimate.wasted = self.estimate.wasted.max(HEDGE_AFTER);
+            self.held_before_gap = 0..0;
             self.holds.iter_mut().for_each(|(from, _)| *from = (*from).max(block.height + 1));
         }
     }

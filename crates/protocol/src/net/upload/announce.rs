@@ -94,6 +94,9 @@ impl Uploader {
         if !cx.runs.is_empty() {
             offer_runs(cx, id);
         }
+        if let Some((from, to)) = cx.replay.held_before_runs {
+            cx.out.send(id, Message::Holds { from, to });
+        }
         cx.out.send(id, holds(cx, to));
     }
 

@@ -344,3 +344,38 @@ fn a_new_branch_that_the_feeds_bring_no_signer_for_has_every_relay_asked_for_sta
     leaf.run_for(Duration::from_secs(1), PROMPT);
     assert_eq!(leaf.feeds.len(), 8);
 }
+
+#[test]
+fn a_relay_offers_the_bundles_from_before_its_first_proven_run() {
+    let mut node = Leaf::new(Role::Listener { port: 7_413 });
+    node.hear(0, Message::Tip { tip: node.blocks["a40"].id(), headers: Vec::new() });
+    node.hear_holds(0, "a20");
+    let (last, block) = (node.blocks["a20"].id(), node.blocks["a21"].id());
+    let ledger = crate::world::true_ledger(block);
+    node.give(Input::Done(Done::Applied { block, ledger, held_from: 22, proven: None }));
+    for caller in 1..=2 {
+        let (peer, network) = (PeerId::accepted(caller), crate::world::NETWORK);
+        let hello = Hello { version: VERSION, network, join: true, ..Hello::default() };
+        node.sent.clear();
+        node.give(Input::Accepted { peer, from: ([12, 0, 0, caller as u8], 1).into() });
+        node.give(Input::Received { peer, message: Message::Hello(Box::new(hello)) });
+    }
+    let offers = node.sent.iter().filter_map(|(to, message)| match message {
+        Message::Holds { from, to: last } if *to == PeerId::accepted(2) => Some((*from, *last)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(offers), [(1, last), (22, block)]);
+}
+
+#[test]
+fn bundles_that_a_relay_offered_below_a_gap_are_still_asked_of_it() {
+    let mut leaf = Leaf::with_relays(2, PROMPT);
+    leaf.hear_holds(1, "a1");
+    leaf.hear(1, Message::Holds { from: 40, to: leaf.blocks["a39"].id() });
+    let sent = leaf.hear(0, Message::Tip { tip: leaf.blocks["a40"].id(), headers: Vec::new() });
+    let asked = sent.iter().filter_map(|(to, message)| match message {
+        Message::GetBundle { block, .. } if *to == leaf.relays[1] => Some(block.height),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(asked), [1]);
+}
