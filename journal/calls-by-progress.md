@@ -60,7 +60,7 @@ On 100 Mbit/s, six nodes in two alternating runs took 2.6 to 3.0 s and 13.5 to 1
 - **Eight tricklers make a fast line look slow and full.** A bulk call of 1 MB then took 9.6 s. Each urgency may now always have one request out, which shows the line's true rate.
 - **Each part of a snapshot held the replay at first.** A liar could have sent parts for ever and never a piece. Only whole pieces count now, and only while most are true.
 - **We blamed the replay for the slow start on 128 kbit/s.** Holding it from the first call did not cure that. After nine minutes that node had no header beyond the genesis, had made 280 connections, and was receiving long messages. It seems to have been asking for the same headers again and again, and dropping the late ones.
-  A late batch of headers has been kept since, but we have not repeated the run. So no real run on 128 kbit/s has met the target of 1.3 times the bytes.
+  With late batches of headers kept, three nodes had stored 0.5, 2.2 and 2.5 MB after 252 s, where both earlier ones had nothing. We stopped that run there. So no real run on 128 kbit/s has met the target of 1.3 times the bytes.
 - **A window of 0 made a host keep any number of short answers,** and each `More` searched them all. Short answers now always go whole, and long ones have an index.
 
 ## What it costs

@@ -8,4 +8,4 @@ A new node that lacked `release.snapshot` never got it on 1 Mbit/s. Everyone els
 
 **Cause.** It asked for 16 pieces at once, and for the first again every 3 s, while it also replayed from the genesis. Calls ended after 20 s, and later answers were dropped. Their pieces were asked for again, behind the queue of dead answers. A traced node received 6.9 MB of answers and stored 0.7.
 
-**Fix.** A caller pulls a long answer in parts as its line has room, and a call is late or fails only for lack of progress. The replay asks for no blocks while the snapshot flows, which `swarm/catching_up.rs` tests. The node now has its snapshot after 121 s and 15 MB. [The design](../calls-by-progress.md) has the other lines' figures, and a stall on 128 kbit/s that has yet to be tried again.
+**Fix.** A caller pulls a long answer in parts as its line has room, and a call is late or fails only for lack of progress. The replay asks for no blocks while the snapshot flows, which `swarm/catching_up.rs` tests. The node now has its snapshot after 121 s and 15 MB. [The design](../calls-by-progress.md) has the other lines' figures, and what is still unproved on 128 kbit/s.
