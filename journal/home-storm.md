@@ -1,6 +1,6 @@
 # A release storm and a full night in the home world
 
-Both were 3 to 10 times over the time of the node's own line. **Both still miss their targets.** All figures are modelled, with one run each.
+Both were 3 to 10 times over the time of the node's own line. **Both still miss their targets in every run so far,** but the storm [should now meet its own at full size](#what-200000-nodes-would-give). All figures are modelled, with one run each.
 
 ## The storm is bound by uplinks
 
@@ -166,9 +166,113 @@ These are single runs of `storm-release` with seed 1 at the small size.
 |---|---|---|---|---|---|
 | `70e2a9fb` | 5,000 | 63 | 51, 30, 162 | 179 | 18.0 GB |
 | With the fix | 5,000 | **0** | 24, 26, 40 | 42 | 11.2 GB |
+| The same | 20,000 | **0** | 19, 20, 36 | 44 | 41.1 GB |
 
 **One rush remains** each time that such a provider first goes wrong, restarts or has a reorganisation. Every node on proofs then asks it once. By calculation, 200,000 take at least five minutes, in which catch-ups may run twice.
 Spreading those questions would leave a false proof standing for longer. A count that left out shallow reorganisations would not be exact, since they can add up.
+
+## Providers sent every node its first bundles
+
+We expected the storm of 20,000 to fade once the cold start was over. **It did not.** From its second minute to its last, cable's median stayed at 8 s, and the providers' uplinks stayed full. Beside 1,200 nodes that had followed the chain, the same catch-up took 3.2 s.
+
+The providers had sent 2.05 MB for each node, which is the 22 bundles after the release, and the wait for the first checked bundle was 4 s. That span has no run, since it has the token's genesis.
+Every relay had those bundles on its disk. But `Holds` names one range that ends at the tip, and a proven run cuts that. The same would follow any release so near a span's end that its run is not worth fetching.
+
+A relay now sends a newcomer that earlier range first, and a node keeps a range that the next `Holds` leaves behind. No message has changed. These are waits for tokens, by the time of arrival. [A patch](attempts/storm-switches.patch) printed each node's.
+
+| Median and p99 in seconds | Cable | DSL | Mobile |
+|---|---|---|---|
+| The line's time for 26.1 MB | 2.1 | 7.0 | 20.9 |
+| Beside nodes that have followed the chain, at 2 arrivals a second | 3.2, 4.4 | 7.9, 9.2 | 22.8, 23.9 |
+| Before, with 20,000 nodes: the first 30 s | 13.7, 23.2 | 15.3, 23.8 | 32.6, 39.6 |
+| From 60 to 90 s | 7.8, 12.0 | 11.6, 14.9 | 27.4, 30.4 |
+| From 300 to 357 s | 8.1, 12.3 | 12.0, 15.2 | 28.5, 31.8 |
+| **After,** with 5,000 nodes: the first 30 s | 15.9, 25.8 | 16.8, 26.4 | 35.4, 39.4 |
+| From 30 to 60 s | 4.1, 17.2 | 8.5, 19.1 | 25.1, 32.3 |
+| From 60 to 89 s | **3.6, 5.5** | **8.0, 9.3** | **22.9, 23.6** |
+| After, with 10,000 nodes: the first 30 s | 13.1, 23.5 | 14.0, 26.3 | 32.8, 40.2 |
+| From 120 to 179 s | **3.4, 4.6** | **8.0, 9.2** | **23.0, 23.9** |
+
+With 5,000 nodes the providers' history fell from 11.2 to 6.4 GB, and the median from 10.6 to 8.1 s. The later build also has the downlink's budget, which by itself moved no median or p99 of these three lines by over 1.2 s in a storm of 2,000.
+
+With 10,000 nodes the providers sent 6.1 GB, there was no rollback, and **the p99 was still 20, 22 and 38 s.** The first half minute was 2 s slower than before in one run, and no slower at the median in the other.
+
+It has two costs. A leaf that is up to date may take such a relay for one that is behind, and offer it history once. A relay forgets the range when it restarts.
+
+### Where the time goes now
+
+| Mean seconds, with 5,000 nodes | Headers | First bundle | All data | Statements |
+|---|---|---|---|---|
+| The median hundredth | 0.43 | +0.27 | +7.2 | +0.17 |
+| The slowest hundredth, which is on mobile lines | 0.87 | +2.0 | +34.4 | +0.33 |
+| Cable, in the first 30 s | 0.47 | +0.64 | +13.3 | +0.18 |
+| Cable, after 60 s | 0.42 | +0.22 | +2.9 | +0.17 |
+
+After the first minute, every line's median is within twice its limit. The last ones are those of the cold start, who wait for other nodes' uplinks.
+Arrivals demand 11.7 Gbit/s, the providers that serve give 1.1, and new relays add 1.15 each second. With every uplink full and service in order, the longest wait would be 4.2 s more than a node's own line takes. It is about 25 s more on cable.
+In the first 10 s, fibre, cable and DSL all wait 18 to 21 s. Runs are fetched in order, so those nodes can take only from providers and from each other, and a newcomer's uplink has nothing to give them.
+
+Two more switches of that patch gained nothing with 2,000 nodes, before the change above:
+
+| Option | Cable's median | p99 on cable, DSL and mobile |
+|---|---|---|
+| No change | 14.0 | 22.8, 23.3, 37.9 |
+| Leaves visit 13 further hosts, in place of 5 | 14.3 | 23.4, 23.9, 36.6 |
+| Hosts give leaves 3 s of head start, and dialable relays 8 s | 15.9 | 25.6, 26.5, 39.2 |
+
+### What 200,000 nodes would give
+
+Arrivals come at one rate, so a larger storm has the same cold start and more nodes after it. **This is an extrapolation,** at the small size, and for tokens alone.
+
+| Nodes over the target | Cable | DSL | Mobile |
+|---|---|---|---|
+| The hundredth that 200,000 allow | 1,000 | 500 | 200 |
+| Before, of 20,000 | 662 | 325 | 302 |
+| Their share among arrivals after 60 s | 1.1% | 1.5% | 8.2% |
+| After, of 5,000 | 631 | 287 | 160 |
+| The last of them arrived after | 46 s | 42 s | 38 s |
+| After, of 10,000 | 477 | 212 | 157 |
+| The last of them arrived after | 41 s | 36 s | 31 s |
+
+So the earlier build would have missed on every line at any size. The later one meets all three if fewer than 40 of the other mobile nodes are late, and a run of under about 160,000 must still miss on those lines.
+
+## The other crowds
+
+These have seed 1. "Before" is the build with the disputes' fix, or one with the first changes to naps. "After" has the downlink's budget and the monitors' roots too. Every promise held in each.
+
+| Scenario | Nodes | p99 before | After | Target |
+|---|---|---|---|---|
+| `storm-reorg`, small | 3,000 | 1.88 | 1.90 | 2 |
+| The same | 20,000 | **2.27** | | 2 |
+| `liars`, small | 20,000 | 1.61 | 1.62 | 2 |
+| `all-wake`, small | 4,000 | 3.92 | 3.41 | 4 |
+| The same | 16,000 | 3.79 | | 4 |
+| `scaled-wake-30` | 1,000, for 200,000 | 1.9 | 2.7 | 10 |
+| The same at three times the scale | 1,000, for 600,000 | 53 | **154** | 60 |
+| `scaled-orders` | 1,000, for 200,000 | All bought, in 4.9 | All, in 8.2 | 15 |
+| The same at three times the scale | 1,000, for 600,000 | **8 of 750** bought | **35 of 750** | 99% |
+| `scaled-seven-down` | 1,000, for 200,000 | **No total at all,** and tokens in 24.5 | **25.2** | 25 |
+
+The model scales providers' members too, so its scaled rows can't be compared with real runs.
+
+- **`storm-reorg` waits for data, and then for the wallet.** With 20,000 nodes the tokens' p99 is 1.92 s. The slowest hundredth has its first slice after 0.48 s, and its last 1.55 s later. Mobile lines have a p99 of 2.6 s, and cable 2.05.
+- **`liars` grows with the swarm's depth,** from one honest provider. With 20,000 nodes the median has its first slice after 0.44 s, and its last after 1.29. We changed nothing, so 200,000 probably still take 2.1 s.
+- **`all-wake`'s tail is its first three seconds,** when nearly all the relays that providers name are still asleep. A node tries eight in each 0.7 s. Cable's median is 2.3 s then, and 0.6 s after 20 s.
+  Providers that drew half of their referrals as the latest to answer of 17 took the p99 from 4.06 to 3.73 s with 4,000 nodes, and from 3.79 to 3.49 with 16,000. [That switch](attempts/storm-switches.patch) was not kept, since relays that register often would be named up to 17 times as much.
+- **Orders fill the providers' lines at the usual scale already.** Each makes 20 calls, and a provider sends 100 Mbit/s at its peak. At three times the scale it is offered 630 Mbit/s, and 40% is lost. The orders that we read failed because no provider said whether their coins were unspent.
+- **A wake at three times the scale waits for its total.** The tokens take 23 s. A provider is offered 720 Mbit/s, and monitors are asked 28 million times, where it was 12 before a lapse ceased to make a total sure. We did not trace it.
+- **With seven providers down, a block waits for statements.** Before the monitors' roots, the median had its data after 1.3 s and its statements 15.8 s later. A provider's line is offered 400 Mbit/s, against a limit of 70.
+
+### What the model needs
+
+| Scenario, at the small size | Largest run here | Processor time | Peak memory | 200,000 nodes, by extrapolation |
+|---|---|---|---|---|
+| `storm-release` | 20,000, in 832 million events | 65 min | 8.8 GB | Over 11 core-hours, and 62 GB |
+| `storm-reorg` | 20,000 | 20 min | 8.4 GB | 3.3 core-hours, and 80 GB |
+| `all-wake` | 16,000 | 12 min | 5.1 GB | 2.5 core-hours, and 56 GB |
+| `liars` | 20,000 | 4.4 min | 3.5 GB | 0.7 core-hours, and about 30 GB |
+
+We had six cores of a crowded machine for 100 minutes, so none ran at full size. A profile of `storm-release` had no function over 5%, and the download scheduler was its largest part.
 
 ## A full night is bound by its bytes
 
