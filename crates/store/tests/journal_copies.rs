@@ -214,6 +214,29 @@ mod real_folders {
     }
 
     #[test]
+    fn hard_links_from_before_an_upgrade_are_a_copy_once_the_folder_has_moved_on() {
+        let root = tempfile::tempdir().unwrap();
+        let [live, saved] = ["live", "saved"].map(|it| Folder::open(root.path().join(it)).unwrap());
+        run(&live, "ab");
+        for file in live.list().unwrap() {
+            // The markers of release 0.7.0 name no folder.
+            let name = file
+                .name
+                .split_once("-in")
+                .map_or(file.name.clone(), |(start, _)| format!("{start}.2"));
+            live.rename(&file.name, &name).unwrap();
+            fs::hard_link(live.path().join(&name), saved.path().join(&name)).unwrap();
+        }
+        run(&live, "c");
+        assert!(!open(&live).unwrap().0.was_put_back());
+        fs::remove_dir_all(live.path()).unwrap();
+        fs::rename(saved.path(), live.path()).unwrap();
+        let (journal, found) = open(&live).unwrap();
+        assert_eq!(found, "ab");
+        assert!(journal.was_put_back());
+    }
+
+    #[test]
     fn files_that_cannot_be_examined_are_not_taken_for_missing_ones() {
         let root = tempfile::tempdir().unwrap();
         let folder = Folder::open(root.path()).unwrap();

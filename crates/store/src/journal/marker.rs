@@ -122,9 +122,10 @@ impl Marker {
         Ok(marker)
     }
 
-    /// A clone leaves its link alone, since the original may still go by it.
+    /// A clone leaves its link alone, since the original may still go by it. Where the marker names no folder,
+    /// whichever moves on first is the original.
     fn leave(self, disk: &dyn Disk, journal: &str) -> io::Result<()> {
-        match self.folder.is_some() && self.is_original(disk, journal) {
+        match self.is_original(disk, journal) {
             true => disk.void(&self.file_name(journal)),
             false => disk.remove(&self.file_name(journal)),
         }
