@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 not a bug, 1,215 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 12 open, 15 fixed in part, 27 no fix possible, 17 not a bug, 1,233 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -9,26 +9,13 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | N14 | open | [N14.md](bugs/N14.md) | `crates/wallet/tests/trading/fees.rs::tokens_that_a_huge_transaction_has_detached_can_be_recovered`, `crates/wallet/tests/trading/fees.rs::no_recovery_is_signed_that_is_too_large_to_relay_and_it_holds_up_no_other` |
 | N16 | open | [N16.md](bugs/N16.md) | `crates/wallet/tests/trading/disk_faults.rs::a_strangers_large_transaction_adds_little_to_a_backup` |
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
-| copy-from-last-release-revives-revoked-token | open | [copy-from-last-release-revives-revoked-token.md](bugs/copy-from-last-release-revives-revoked-token.md) | `tests/open-bugs/tokens/copy-from-last-release-revives-revoked-token.py` |
-| dead-provider-floods-slow-lines | open | [dead-provider-floods-slow-lines.md](bugs/dead-provider-floods-slow-lines.md) | `tests/open-bugs/lines/dead-provider-floods-slow-lines.py`, which is run by hand |
 | dead-providers-hold-node-for-400-blocks | open | [dead-providers-hold-node-for-400-blocks.md](bugs/dead-providers-hold-node-for-400-blocks.md) | `crates/protocol/tests/rules/noes.rs::providers_that_die_on_the_losing_side_of_a_fork_hold_a_node_for_110_blocks_at_most` |
-| disputes-rush-at-each-block | open | [disputes-rush-at-each-block.md](bugs/disputes-rush-at-each-block.md) | `lab/model/tests/overload.rs::a_crowds_disputes_with_one_provider_make_no_node_catch_up_twice` |
 | failed-orders-key-outlives-it | open | [failed-orders-key-outlives-it.md](bugs/failed-orders-key-outlives-it.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free` |
 | fast-clock-waits-at-a-first-start | open | [fast-clock-waits-at-a-first-start.md](bugs/fast-clock-waits-at-a-first-start.md) | `crates/protocol/tests/rules/monitors.rs::a_node_whose_clock_is_an_hour_fast_syncs_by_itself_beside_providers_and_monitors_that_agree` is expected to fail. `crates/protocol/tests/rules/age.rs::a_fast_clock_is_cured_at_once_by_its_owner_or_by_being_set` |
-| feed-calls-cut-deposits-whole | open | [feed-calls-cut-deposits-whole.md](bugs/feed-calls-cut-deposits-whole.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
-| hard-links-back-in-their-own-folder | open | [hard-links-back-in-their-own-folder.md](bugs/hard-links-back-in-their-own-folder.md) | `crates/store/tests/journal_copies.rs::hard_links_that_return_to_their_own_folder_are_a_copy` is expected to fail |
-| hidden-deposit-total-has-no-caveat | open | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
-| kill-in-passphrase-change-deletes-put-back-copy | open | [kill-in-passphrase-change-deletes-put-back-copy.md](bugs/kill-in-passphrase-change-deletes-put-back-copy.md) | `tests/open-bugs/tokens/kill-in-passphrase-change-deletes-put-back-copy.py` |
-| late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail. They show the calls. The stall itself takes crowded machines |
-| migration-bars-restored-exports | open | [migration-bars-restored-exports.md](bugs/migration-bars-restored-exports.md) | `tests/open-bugs/certainty/migration-bars-restored-exports.py`, which is run by hand |
-| one-provider-keeps-ended-offer-on-sale | open | [one-provider-keeps-ended-offer-on-sale.md](bugs/one-provider-keeps-ended-offer-on-sale.md) | `tests/open-bugs/trade/one-provider-keeps-ended-offer-on-sale.py`, which is run by hand |
-| pruned-vouchers-let-one-liar-cut-total | open | [pruned-vouchers-let-one-liar-cut-total.md](bugs/pruned-vouchers-let-one-liar-cut-total.md) | `tests/open-bugs/certainty/pruned-vouchers-let-one-liar-cut-total.py`, which is run by hand |
+| headers-are-fetched-many-times-on-thin-line | open | [headers-are-fetched-many-times-on-thin-line.md](bugs/headers-are-fetched-many-times-on-thin-line.md) | `lab/model/tests/thin_lines.rs::a_wake_after_nearly_empty_blocks_does_too` |
+| late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail. They show the calls. [A script](attempts/jam-timing.py) shows the stall on real processes |
 | recovery-is-not-relayed-by-default | open | [recovery-is-not-relayed-by-default.md](bugs/recovery-is-not-relayed-by-default.md) | `crates/wallet/tests/trading/fees.rs::a_recovery_fits_the_data_output_that_default_full_nodes_relay` |
-| snapshot-fetch-never-ends-on-slow-line | open | [snapshot-fetch-never-ends-on-slow-line.md](bugs/snapshot-fetch-never-ends-on-slow-line.md) | `tests/open-bugs/lines/snapshot-fetch-never-ends-on-slow-line.py`, which is run by hand |
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`, and `payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
-| thin-line-restore-stalls | open | [thin-line-restore-stalls.md](bugs/thin-line-restore-stalls.md) | `tests/open-bugs/search/thin-line-restore-stalls.py`, which is run by hand |
-| thin-line-wake-stalls-coin-total | open | [thin-line-wake-stalls-coin-total.md](bugs/thin-line-wake-stalls-coin-total.md) | `tests/open-bugs/search/thin-line-wake-stalls-coin-total.py`, which is run by hand |
-| throttled-laptop-never-catches-up | open | [throttled-laptop-never-catches-up.md](bugs/throttled-laptop-never-catches-up.md) | `tests/open-bugs/lines/throttled-laptop-never-catches-up.py`, which is run by hand |
 | K12 | fixed in part | [K12.md](bugs/K12.md) | `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_has_pruned_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_pruned_provider_exposes_a_false_proof_with_the_bundle_of_any_other`, `crates/protocol/tests/rules/disputes.rs::a_pruned_provider_wins_if_the_backers_withhold_the_block_or_send_other_bytes`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_costs_no_bundle_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof` |
 | copy-replaces-acknowledged-payment | fixed in part | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, `crates/provider/tests/together/keys.rs::a_provider_lets_a_disk_image_replace_no_order_but_lets_the_wallet_bump_its_own` and `tests/market/previews.rs::a_bump_replaces_no_payment_of_another_copy` |
 | cut-preview-key-pays-twice | fixed in part | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` and `crates/wallet/tests/trading/versions.rs::a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it` |
@@ -36,6 +23,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | ended-offer-stays-in-book | fixed in part | [ended-offer-stays-in-book.md](bugs/ended-offer-stays-in-book.md) | `tests/market/absence.rs::an_offer_leaves_the_book_at_its_end_while_its_seller_is_off` |
 | first-lap-restore-repeats-invoice | fixed in part | [first-lap-restore-repeats-invoice.md](bugs/first-lap-restore-repeats-invoice.md) | `crates/wallet/tests/trading/addresses.rs::every_known_copy_refuses_until_it_is_told_where_to_resume` |
 | lone-fast-provider-ages-new-block | fixed in part | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::two_fast_providers_that_are_left_alone_age_no_later_block` |
+| migration-bars-restored-exports | fixed in part | [migration-bars-restored-exports.md](bugs/migration-bars-restored-exports.md) | `crates/wallet/tests/trading/reach.rs::a_restored_copy_that_cannot_find_a_migrations_input_lists_a_receipt_and_exports` |
 | older-blocks-wait-for-monitors | fixed in part | [older-blocks-wait-for-monitors.md](bugs/older-blocks-wait-for-monitors.md) | `crates/wallet/tests/trading/figures/older.rs::a_provider_that_never_indexes_the_older_blocks_holds_only_the_total` |
 | restored-locked-wallet-loses-cancellation | fixed in part | [restored-locked-wallet-loses-cancellation.md](bugs/restored-locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/reserves.rs::a_restored_wallet_that_has_locked_ends_an_offer_whose_cancellation_a_fork_has_undone` |
 | split-hides-agreed-tip | fixed in part | [split-hides-agreed-tip.md](bugs/split-hides-agreed-tip.md) | `crates/protocol/tests/rules/unproven.rs::liars_that_name_the_honest_tip_until_a_split_do_not_hide_it` |
@@ -314,6 +302,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | copy-cancels-swap-of-same-key | fixed | [copy-cancels-swap-of-same-key.md](bugs/copy-cancels-swap-of-same-key.md) | `crates/market/tests/market/trading/keys.rs::a_running_copy_does_not_cancel_the_swap_that_another_has_made_with_the_same_key` |
 | copy-carries-out-failed-order | fixed | [copy-carries-out-failed-order.md](bugs/copy-carries-out-failed-order.md) | `crates/wallet/tests/trading/preview_keys.rs::so_does_one_that_is_placed_anew_with_a_bare_key_or_none` |
 | copy-from-before-upgrade-skips-events | fixed | [copy-from-before-upgrade-skips-events.md](bugs/copy-from-before-upgrade-skips-events.md) | `crates/wallet/tests/trading/disk_faults.rs::a_copy_of_an_earlier_releases_folder_has_other_event_numbers_and_the_original_keeps_its_own` |
+| copy-from-last-release-revives-revoked-token | fixed | [copy-from-last-release-revives-revoked-token.md](bugs/copy-from-last-release-revives-revoked-token.md) | `tests/market/revoking.rs::a_copy_that_has_no_mark_revives_no_token` |
 | copy-keeps-time-of-birth | fixed | [copy-keeps-time-of-birth.md](bugs/copy-keeps-time-of-birth.md) | `crates/store/src/journal/marker.rs::a_marker_with_no_id_stays_an_original_and_gains_one_that_tells_its_copies` |
 | copy-miscounts-batch | fixed | [copy-miscounts-batch.md](bugs/copy-miscounts-batch.md) | `crates/wallet/tests/trading/batches.rs::a_repeat_in_any_copy_tells_of_the_whole_list` |
 | copy-replaces-order-it-calls-placed | fixed | [copy-replaces-order-it-calls-placed.md](bugs/copy-replaces-order-it-calls-placed.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
@@ -347,6 +336,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | dead-deposit-freezes-confirmed-tokens | fixed | [dead-deposit-freezes-confirmed-tokens.md](bugs/dead-deposit-freezes-confirmed-tokens.md) | `crates/wallet/tests/trading/ancestors.rs::confirmed_tokens_come_free_of_a_deposit_that_providers_have_dropped` |
 | dead-deposit-leaves-offer-uncancellable | fixed | [dead-deposit-leaves-offer-uncancellable.md](bugs/dead-deposit-leaves-offer-uncancellable.md) | `crates/wallet/tests/trading/lost_cancellations.rs::an_offer_is_cancelled_anew_if_the_fee_came_from_a_deposit_whose_parent_has_lost` |
 | dead-opening-leaves-purchase-open | fixed | [dead-opening-leaves-purchase-open.md](bugs/dead-opening-leaves-purchase-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_purchase_ends_once_a_fork_has_mined_another_opening_of_its_offer`, `crates/wallet/tests/trading/ancestors.rs::a_live_swap_ends_once_a_fork_has_replaced_the_parent_of_its_makers_tokens` |
+| dead-provider-floods-slow-lines | fixed | [dead-provider-floods-slow-lines.md](bugs/dead-provider-floods-slow-lines.md) | `lab/model/tests/thin_lines.rs::a_providers_outage_costs_a_thin_line_one_copy_of_each_whole_block` |
 | dead-provider-holds-total-twice-as-long | fixed | [dead-provider-holds-total-twice-as-long.md](bugs/dead-provider-holds-total-twice-as-long.md) | `crates/protocol/tests/rules/downtime.rs::a_dead_provider_lapses_45_s_after_its_last_statement_though_it_falls_behind_meanwhile` |
 | dead-provider-is-no-to-later-block | fixed | [dead-provider-is-no-to-later-block.md](bugs/dead-provider-is-no-to-later-block.md) | `crates/protocol/tests/rules/noes.rs::providers_that_died_before_a_block_are_no_noes_to_it_however_late_their_last_word_comes`, `a_word_that_was_signed_after_the_header_came_is_a_no_however_loose_its_anchor`, and `tests/deep_reorganisation.rs::everyone_follows_though_one_provider_started_from_the_release_and_is_stuck` |
 | dead-provider-lets-copy-replace-payment | fixed | [dead-provider-lets-copy-replace-payment.md](bugs/dead-provider-lets-copy-replace-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`. Its own test went with [the survey of mempools](no-bare-keys.md) |
@@ -372,6 +362,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | disk-image-hides-limit-orders-fills | fixed | [disk-image-hides-limit-orders-fills.md](bugs/disk-image-hides-limit-orders-fills.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_disk_image_counts_the_fills_that_came_after_it` |
 | disk-image-repeats-event-numbers | fixed | [disk-image-repeats-event-numbers.md](bugs/disk-image-repeats-event-numbers.md) | `crates/wallet/tests/trading/images.rs::a_disk_image_refuses_an_event_number_from_the_state_that_it_has_lost` |
 | disputed-node-waits-for-dead-release | fixed | [disputed-node-waits-for-dead-release.md](bugs/disputed-node-waits-for-dead-release.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
+| disputes-rush-at-each-block | fixed | [disputes-rush-at-each-block.md](bugs/disputes-rush-at-each-block.md) | `lab/model/tests/overload.rs::a_crowds_disputes_with_one_provider_make_no_node_catch_up_twice`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_has_answered_is_not_asked_again_at_each_block` |
 | dissent-hides-put-off-headers | fixed | [dissent-hides-put-off-headers.md](bugs/dissent-hides-put-off-headers.md) | `crates/protocol/tests/rules/pauses.rs::a_dissent_from_an_earlier_block_does_not_hide_such_headers` |
 | done-order-goes-on | fixed | [done-order-goes-on.md](bugs/done-order-goes-on.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::an_order_that_has_read_as_done_for_lack_of_a_coin_stays_so_if_that_comes_back` |
 | doubted-ledger-gives-last-verified | fixed | [doubted-ledger-gives-last-verified.md](bugs/doubted-ledger-gives-last-verified.md) | `crates/provider/tests/together/release/corrections.rs::a_ledger_from_an_unsigned_or_revoked_release_is_rebuilt_from_the_genesis` |
@@ -448,6 +439,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | fast-miners-hold-fast-node | fixed | [fast-miners-hold-fast-node.md](bugs/fast-miners-hold-fast-node.md) | `crates/protocol/tests/rules/age.rs::a_fast_clock_recovers_although_most_miners_once_agreed_with_it` |
 | faulty-provider-freezes-totals | fixed | [faulty-provider-freezes-totals.md](bugs/faulty-provider-freezes-totals.md) | `crates/protocol/tests/rules/annexes.rs::a_provider_whose_ledger_has_long_trailed_its_full_node_is_stuck_until_it_signs_a_hash` |
 | fee-spike-default-is-refused | fixed | [fee-spike-default-is-refused.md](bugs/fee-spike-default-is-refused.md) | `tests/launch/fee_spikes.rs::beyond_the_default_cap_a_preview_names_the_rate_and_yes_signs_no_trade_without_it` |
+| feed-calls-cut-deposits-whole | fixed | [feed-calls-cut-deposits-whole.md](bugs/feed-calls-cut-deposits-whole.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | feed-keeps-revoked-amounts | fixed | [feed-keeps-revoked-amounts.md](bugs/feed-keeps-revoked-amounts.md) | `crates/wallet/tests/trading/feed.rs::the_amounts_of_a_revoked_release_leave_the_readers_books` |
 | feed-names-block-below-its-rows | fixed | [feed-names-block-below-its-rows.md](bugs/feed-names-block-below-its-rows.md) | `crates/wallet/tests/trading/feed.rs::a_standby_that_catches_up_calls_a_deposit_final_only_with_its_amount` |
 | fifth-invalid-block | fixed | [fifth-invalid-block.md](bugs/fifth-invalid-block.md) | `crates/protocol/tests/rules/votes.rs::providers_that_dissent_only_when_asked_keep_their_votes` |
@@ -516,6 +508,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | genesis-reads-as-purchase | fixed | [genesis-reads-as-purchase.md](bugs/genesis-reads-as-purchase.md) | `tests/launch/older_coin.rs::a_restore_counts_and_trades_coin_from_before_the_genesis` |
 | hard-link-clone-corrupts-wallet | fixed | [hard-link-clone-corrupts-wallet.md](bugs/hard-link-clone-corrupts-wallet.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_ignores_what_the_original_adds_to_their_shared_files`, `crates/wallet/tests/old_folders.rs::a_hard_linked_clone_opens_whole` |
 | hard-link-clone-is-no-copy | fixed | [hard-link-clone-is-no-copy.md](bugs/hard-link-clone-is-no-copy.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_is_a_copy_and_its_original_never_becomes_one` |
+| hard-links-back-in-their-own-folder | fixed | [hard-links-back-in-their-own-folder.md](bugs/hard-links-back-in-their-own-folder.md) | `crates/store/tests/journal_copies.rs::hard_links_that_return_to_their_own_folder_are_a_copy`, and `tests/market/revoking.rs::hard_links_that_return_to_their_emptied_folder_revive_no_token` |
 | heading-units-still-paid-as-coin | fixed | [heading-units-still-paid-as-coin.md](bugs/heading-units-still-paid-as-coin.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused`, `stray_quotation_marks_change_no_amount` |
 | healed-split-leaves-majority-absent | fixed | [healed-split-leaves-majority-absent.md](bugs/healed-split-leaves-majority-absent.md) | `crates/protocol/tests/rules/splits.rs::providers_that_refused_are_called_again_when_a_backer_returns`, `crates/protocol/tests/rules/splits.rs::providers_whose_visits_have_ended_get_a_last_call_too`, `crates/protocol/tests/rules/splits.rs::an_absence_from_an_overlapping_round_gives_lost_backers_no_vote` |
 | heartbeats-keep-wallets-redialling | fixed | [heartbeats-keep-wallets-redialling.md](bugs/heartbeats-keep-wallets-redialling.md) | `crates/wallet/tests/trading/annexes.rs::a_deep_fork_or_a_burst_of_blocks_sends_no_running_wallet_to_the_providers`, `lab/model/tests/overload.rs::a_full_fleets_wallets_recover_from_a_deep_fork_on_a_bad_day` |
@@ -529,6 +522,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | helper-takes-back-whole-block | fixed | [helper-takes-back-whole-block.md](bugs/helper-takes-back-whole-block.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_helper_cannot_take_back_a_whole_block_that_came_while_the_ledger_had_gone_back` |
 | hidden-batch-reads-as-receipt | fixed | [hidden-batch-reads-as-receipt.md](bugs/hidden-batch-reads-as-receipt.md) | `crates/wallet/tests/trading/figures/hidden.rs::other_softwares_payment_from_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
 | hidden-coin-total-claims-to-be-right | fixed | [hidden-coin-total-claims-to-be-right.md](bugs/hidden-coin-total-claims-to-be-right.md) | `crates/wallet/tests/trading/figures/totals.rs::liars_move_no_total_past_an_honest_provider_that_is_slow_failing_or_away`, `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_stalls_for_ever_stops_neither_tokens_nor_payments_from_proven_coins` |
+| hidden-deposit-total-has-no-caveat | fixed | [hidden-deposit-total-has-no-caveat.md](bugs/hidden-deposit-total-has-no-caveat.md) | `crates/wallet/tests/trading/figures/totals.rs::no_total_is_wrong_while_the_only_honest_provider_is_unheard` |
 | hidden-sweep-erases-credited-tokens | fixed | [hidden-sweep-erases-credited-tokens.md](bugs/hidden-sweep-erases-credited-tokens.md) | `crates/wallet/tests/trading/feed.rs::a_hidden_sweep_proves_no_zero_and_the_amount_follows_once_it_is_found`, `crates/wallet/tests/trading/feed.rs::a_reader_ends_with_the_chains_deposits_after_restores_failovers_forks_and_lies` |
 | hidden-sweep-reads-as-receipt | fixed | [hidden-sweep-reads-as-receipt.md](bugs/hidden-sweep-reads-as-receipt.md) | `crates/wallet/tests/trading/figures/hidden.rs::a_sweep_of_a_deposit_that_liars_hide_does_not_read_as_a_receipt` |
 | high-fee-has-no-warning | fixed | [high-fee-has-no-warning.md](bugs/high-fee-has-no-warning.md) | `tests/market/slips.rs::a_preview_warns_of_a_fee_that_is_a_large_part_of_the_price` |
@@ -561,6 +555,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | key-shared-with-market-order | fixed | [key-shared-with-market-order.md](bugs/key-shared-with-market-order.md) | `crates/market/tests/market/trading/faults/orders.rs::no_other_order_can_take_the_key_of_one_that_is_at_work` |
 | key-without-first-letter-pays-twice | fixed | [key-without-first-letter-pays-twice.md](bugs/key-without-first-letter-pays-twice.md) | `crates/wallet/tests/trading/preview_keys.rs::a_pasted_key_is_the_same_key_and_a_damaged_one_is_refused` |
 | keyed-cancel-always-refused | fixed | [keyed-cancel-always-refused.md](bugs/keyed-cancel-always-refused.md) | `tests/market/seeds.rs::a_cancellation_with_a_key_stops_later_items_as_one_without_does` |
+| kill-in-passphrase-change-deletes-put-back-copy | fixed | [kill-in-passphrase-change-deletes-put-back-copy.md](bugs/kill-in-passphrase-change-deletes-put-back-copy.md) | `crates/wallet/tests/trading/passphrases.rs::a_crash_at_any_step_of_a_change_deletes_no_copy_that_is_then_put_back` |
 | killed-build-spoils-last-release | fixed | [killed-build-spoils-last-release.md](bugs/killed-build-spoils-last-release.md) | `crates/store/tests/store/release.rs::a_build_that_dies_while_it_writes_leaves_the_last_release_whole` |
 | killed-write-leaves-hidden-secret | fixed | [killed-write-leaves-hidden-secret.md](bugs/killed-write-leaves-hidden-secret.md) | `tests/market/seeds.rs::a_killed_backup_leaves_no_file`, `tests/launch/issue.rs::an_issue_that_is_killed_while_it_saves_the_words_leaves_no_file` |
 | lab-disk-hides-births | fixed | [lab-disk-hides-births.md](bugs/lab-disk-hides-births.md) | `lab/runner/src/child/disk.rs::a_journal_that_the_product_wrote_is_no_copy_on_the_labs_disk` |
@@ -637,6 +632,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | loser-buys-nothing | fixed | [loser-buys-nothing.md](bugs/loser-buys-nothing.md) | `crates/market/tests/market/trading/losers.rs::a_loser_buys_the_next_offer_or_quote_in_the_same_item_and_its_key_gives_that`, `crates/market/tests/market/trading/losers.rs::a_loser_keeps_to_its_limit_its_fees_and_its_preview_and_says_that_it_has_lost` |
 | losing-batch-reads-unpaid | fixed | [losing-batch-reads-unpaid.md](bugs/losing-batch-reads-unpaid.md) | `crates/wallet/tests/trading/batches.rs::the_copy_whose_chain_lost_does_not_call_paid_payees_unpaid` |
 | lost-backers-outvote-the-one-heard | fixed | [lost-backers-outvote-the-one-heard.md](bugs/lost-backers-outvote-the-one-heard.md) | `lab/model/tests/model.rs::backers_that_a_starting_node_has_lost_do_not_outvote_the_provider_that_it_hears` |
+| lost-branch-wake-awaits-review | fixed | [lost-branch-wake-awaits-review.md](bugs/lost-branch-wake-awaits-review.md) | `crates/protocol/tests/rules/pauses.rs::a_node_that_wakes_on_a_branch_that_has_lost_is_synced_as_soon_as_it_has_replayed` |
 | lost-cancellation-kills-later-payment | fixed | [lost-cancellation-kills-later-payment.md](bugs/lost-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/cancelling.rs::a_replacement_that_has_lost_does_not_evict_a_later_payment_after_a_fork` |
 | lost-cancellation-waits-after-a-search | fixed | [lost-cancellation-waits-after-a-search.md](bugs/lost-cancellation-waits-after-a-search.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_lost_cancellation_is_made_again_as_soon_as_a_rescan_ends` |
 | lost-goodbyes-shut-the-door | fixed | [lost-goodbyes-shut-the-door.md](bugs/lost-goodbyes-shut-the-door.md) | `crates/protocol/tests/rules/crowds.rs::visitors_that_came_for_a_nonce_keep_nobody_out_by_timing_out` |
@@ -739,6 +735,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | one-liar-hides-best-bid | fixed | [one-liar-hides-best-bid.md](bugs/one-liar-hides-best-bid.md) | `crates/market/tests/market/spreading.rs::peers_that_announce_a_listing_again_and_never_send_it_hide_it_for_one_turn_each` |
 | one-liar-sends-node-to-genesis | fixed | [one-liar-sends-node-to-genesis.md](bugs/one-liar-sends-node-to-genesis.md) | `crates/store/tests/store/trail.rs::a_long_catch_up_by_proofs_keeps_the_snapshot_before_it_until_they_are_confirmed`, `crates/store/tests/store/trail.rs::a_snapshot_in_the_midst_of_confirmed_proofs_is_verified_after_a_restart` |
 | one-odd-digest-holds-node | fixed | [one-odd-digest-holds-node.md](bugs/one-odd-digest-holds-node.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
+| one-provider-keeps-ended-offer-on-sale | fixed | [one-provider-keeps-ended-offer-on-sale.md](bugs/one-provider-keeps-ended-offer-on-sale.md) | `tests/market/absence.rs::a_provider_that_was_away_at_the_listing_ends_the_offer_too` |
 | one-read-error-empties-a-segment | fixed | [one-read-error-empties-a-segment.md](bugs/one-read-error-empties-a-segment.md) | `crates/store/tests/store/bundle_log.rs::one_failed_read_loses_no_bundle` |
 | open-fails-on-a-failing-disk | fixed | [open-fails-on-a-failing-disk.md](bugs/open-fails-on-a-failing-disk.md) | `tests/operator/installed.rs::the_page_opens_although_the_folder_takes_no_lock_log_or_link` |
 | open-order-reads-refused-cancellation | fixed | [open-order-reads-refused-cancellation.md](bugs/open-order-reads-refused-cancellation.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::a_working_order_does_not_take_over_the_refusal_of_a_cancellation_that_its_node_has_made` |
@@ -859,6 +856,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | pruned-opening-gives-other-versions-fee | fixed | [pruned-opening-gives-other-versions-fee.md](bugs/pruned-opening-gives-other-versions-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::the_end_of_an_offer_tells_which_of_its_openings_lies_in_pruned_blocks` |
 | pruned-provider-is-chosen-as-helper | fixed | [pruned-provider-is-chosen-as-helper.md](bugs/pruned-provider-is-chosen-as-helper.md) | `crates/wallet/tests/trading/figures/pruned.rs::no_pruned_provider_is_needed_for_the_blocks_that_it_lacks` |
 | pruned-restore-counts-far-tokens | fixed | [pruned-restore-counts-far-tokens.md](bugs/pruned-restore-counts-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_restore_from_pruned_providers_has_its_tokens_and_can_move_in_those_outside_the_ring` |
+| pruned-vouchers-let-one-liar-cut-total | fixed | [pruned-vouchers-let-one-liar-cut-total.md](bugs/pruned-vouchers-let-one-liar-cut-total.md) | `crates/wallet/tests/trading/figures/pruned.rs::one_liar_cuts_no_total_beside_honest_providers_that_have_pruned_the_block` |
 | psbt-spends-removed-deposit | fixed | [psbt-spends-removed-deposit.md](bugs/psbt-spends-removed-deposit.md) | `crates/wallet/tests/trading/watching.rs::a_psbt_is_stale_only_while_a_reorganisation_has_removed_its_coin` |
 | purchase-puts-tokens-on-coin-change | fixed | [purchase-puts-tokens-on-coin-change.md](bugs/purchase-puts-tokens-on-coin-change.md) | `crates/wallet/tests/trading/preview_keys.rs::an_order_that_gives_no_tokens_leaves_the_token_output_of_a_failed_order_alone` |
 | put-back-after-a-fold-is-ignored | fixed | [put-back-after-a-fold-is-ignored.md](bugs/put-back-after-a-fold-is-ignored.md) | `crates/store/tests/journal_put_back.rs::a_copy_that_went_its_own_way_opens_though_the_other_journal_was_folded` |
@@ -1068,6 +1066,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | shortfall-blames-offers | fixed | [shortfall-blames-offers.md](bugs/shortfall-blames-offers.md) | `crates/wallet/tests/trading/telling.rs::a_shortfall_names_only_what_really_holds_funds` |
 | shortlists-fill-providers-lines | fixed | [shortlists-fill-providers-lines.md](bugs/shortlists-fill-providers-lines.md) | `crates/market/tests/market/shortlists.rs::a_preview_and_its_order_ask_providers_once_and_get_each_listing_once_at_most` |
 | shrunken-row-stops-order | fixed | [shrunken-row-stops-order.md](bugs/shrunken-row-stops-order.md) | `crates/market/tests/market/trading/faults/listings.rs::an_order_whose_first_row_has_shrunk_goes_on_with_what_was_agreed_of_the_others` |
+| shunned-relay-is-never-forgiven | fixed | [shunned-relay-is-never-forgiven.md](bugs/shunned-relay-is-never-forgiven.md) | `crates/protocol/tests/rules/swarm.rs::an_expelled_relay_is_dialled_again_only_after_ten_minutes` |
 | shut-out-fill-stays-pending | fixed | [shut-out-fill-stays-pending.md](bugs/shut-out-fill-stays-pending.md) | `crates/wallet/tests/trading/second_orders.rs::a_fill_whose_coin_a_later_fill_has_taken_says_so_and_gives_its_amount_back` |
 | sideways-flips-without-bound | fixed | [sideways-flips-without-bound.md](bugs/sideways-flips-without-bound.md) | `crates/protocol/tests/rules/false_dissents.rs::a_provider_that_backs_two_rival_blocks_by_turns_leaves_a_node_at_their_parent` |
 | signed-ignores-named-order | fixed | [signed-ignores-named-order.md](bugs/signed-ignores-named-order.md) | `crates/wallet/tests/trading/watching.rs::a_placed_orders_psbts_do_not_pass_for_those_of_an_order_that_waits_no_more` |
@@ -1106,6 +1105,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | small-lots-cut-market-order | fixed | [small-lots-cut-market-order.md](bugs/small-lots-cut-market-order.md) | `crates/market/tests/market/shortlists.rs::small_lots_at_the_top_of_the_book_leave_an_order_the_swaps_to_finish` |
 | small-rows-hide-crossed-bid | fixed | [small-rows-hide-crossed-bid.md](bugs/small-rows-hide-crossed-bid.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_ladder_of_small_bids_hides_a_large_one_from_a_new_ask` |
 | snapshot-after-damage-is-lost | fixed | [snapshot-after-damage-is-lost.md](bugs/snapshot-after-damage-is-lost.md) | `lab/model/tests/model.rs::a_snapshot_that_a_node_calls_complete_after_damage_outlasts_a_crash`, `crates/store/tests/store/damage.rs::a_snapshot_that_the_store_goes_back_to_has_no_unread_damage` |
+| snapshot-fetch-never-ends-on-slow-line | fixed | [snapshot-fetch-never-ends-on-slow-line.md](bugs/snapshot-fetch-never-ends-on-slow-line.md) | `crates/protocol/tests/rules/long_answers.rs::a_fetch_takes_little_more_than_its_line_needs_whatever_the_line_and_the_hosts` |
 | sold-offer-keeps-its-old-place | fixed | [sold-offer-keeps-its-old-place.md](bugs/sold-offer-keeps-its-old-place.md) | `crates/wallet/tests/trading/telling.rs::an_offer_that_has_sold_comes_first_by_trade_and_on_no_other_page` |
 | spaced-heading-skips-unit-check | fixed | [spaced-heading-skips-unit-check.md](bugs/spaced-heading-skips-unit-check.md) | `crates/wallet/tests/trading/batches.rs::a_heading_whose_columns_only_spaces_part_is_checked_for_its_unit` |
 | spare-snapshot-revives-false-ledger | fixed | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_passes_for_that_release`, `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
@@ -1173,8 +1173,11 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | taker-sets-makers-cancellation-fee | fixed | [taker-sets-makers-cancellation-fee.md](bugs/taker-sets-makers-cancellation-fee.md) | `crates/wallet/tests/trading/claims.rs::a_maker_cancels_unasked_only_at_its_own_rate_and_out_of_its_fee_budget` |
 | taker-signs-on-a-parent-that-providers-lack | fixed | [taker-signs-on-a-parent-that-providers-lack.md](bugs/taker-signs-on-a-parent-that-providers-lack.md) | `crates/market/tests/market/trading.rs::a_taker_signs_no_swap_whose_own_parent_providers_lack` |
 | thiefs-roster-outlasts-approved-one | fixed | [thiefs-roster-outlasts-approved-one.md](bugs/thiefs-roster-outlasts-approved-one.md) | `tests/operator/keys.rs::a_running_node_leaves_a_thiefs_roster_for_the_approved_one_of_the_same_number` |
+| thin-line-restore-stalls | fixed | [thin-line-restore-stalls.md](bugs/thin-line-restore-stalls.md) | `crates/wallet/tests/trading/figures/full_lines.rs`, and `lab/model/tests/thin_lines.rs::a_wake_takes_little_more_than_its_bytes_on_any_line` |
+| thin-line-wake-stalls-coin-total | fixed | [thin-line-wake-stalls-coin-total.md](bugs/thin-line-wake-stalls-coin-total.md) | `lab/model/tests/thin_lines.rs::a_wake_takes_little_more_than_its_bytes_on_any_line`, and `crates/messages/tests/swarm/lines.rs` |
 | third-copy-calls-paid-order-conflicted | fixed | [third-copy-calls-paid-order-conflicted.md](bugs/third-copy-calls-paid-order-conflicted.md) | `crates/wallet/tests/trading/batches.rs::a_third_copys_items_follow_a_list_through_forks_of_any_depth` |
 | three-rules-for-a-current-provider | fixed | [three-rules-for-a-current-provider.md](bugs/three-rules-for-a-current-provider.md) | `crates/protocol/tests/rules/main.rs::a_provider_that_has_just_fallen_behind_keeps_its_standing_but_its_word_does_not_count` |
+| throttled-laptop-never-catches-up | fixed | [throttled-laptop-never-catches-up.md](bugs/throttled-laptop-never-catches-up.md) | `crates/protocol/tests/rules/swarm/ladder.rs::a_clean_line_is_kept_full_and_a_slow_one_by_few_relays_at_a_time`, `crates/protocol/tests/rules/shares.rs::history_begins_in_pieces_that_the_slowest_line_carries_in_a_quarter_of_a_second` |
 | throttled-udp-delays-sync | fixed | [throttled-udp-delays-sync.md](bugs/throttled-udp-delays-sync.md) | `crates/node/src/driver/delivery.rs::quic_fails_when_it_is_dead_or_throttled_and_tcp_works`, `tests/routers/bad_days.rs::undelivered` |
 | tie-draw-buys-dear-row | fixed | [tie-draw-buys-dear-row.md](bugs/tie-draw-buys-dear-row.md) | `crates/market/tests/market/shortlists.rs::the_draw_is_among_the_offers_that_suit_the_order` |
 | tie-loser-stalls-node | fixed | [tie-loser-stalls-node.md](bugs/tie-loser-stalls-node.md) | `crates/protocol/tests/rules/rivals.rs::a_ties_dead_loser_holds_no_later_block_that_nobody_else_opposes` |
@@ -1245,6 +1248,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | unsent-payment-reads-pending | fixed | [unsent-payment-reads-pending.md](bugs/unsent-payment-reads-pending.md) | `crates/wallet/tests/trading/replacing.rs::a_payment_that_no_provider_has_answered_for_says_so_and_is_sent_again_while_it_is_wanted`, `crates/messages/src/submitter.rs::silence_and_a_stale_providers_refusals_leave_a_transaction_unanswered` |
 | unsent-rival-hides-a-refused-payment | fixed | [unsent-rival-hides-a-refused-payment.md](bugs/unsent-rival-hides-a-refused-payment.md) | `crates/wallet/tests/trading/random_payments.rs::a_refused_payment_is_pending_if_its_only_rival_rests_on_what_the_wallet_has_given_up` |
 | unshown-order-is-repeated | fixed | [unshown-order-is-repeated.md](bugs/unshown-order-is-repeated.md) | `crates/wallet/tests/trading/preview_keys.rs::a_repeat_shuts_out_an_order_that_no_provider_shows`, `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
+| unsigned-branch-keeps-dead-feeds | fixed | [unsigned-branch-keeps-dead-feeds.md](bugs/unsigned-branch-keeps-dead-feeds.md) | `crates/protocol/tests/rules/swarm/catching_up.rs::a_new_branch_that_the_feeds_bring_no_signer_for_has_every_relay_asked_for_statements` |
 | unsigned-orders-share-change-address | fixed | [unsigned-orders-share-change-address.md](bugs/unsigned-orders-share-change-address.md) | `crates/wallet/tests/trading/watching.rs::orders_that_wait_together_have_their_own_change_addresses` |
 | unspendable-offers-block-purchases | fixed | [unspendable-offers-block-purchases.md](bugs/unspendable-offers-block-purchases.md) | `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
 | unsynced-birth-misses-deposit | fixed | [unsynced-birth-misses-deposit.md](bugs/unsynced-birth-misses-deposit.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_finds_a_deposit_that_a_deep_fork_mines_below_its_birth_before_its_first_sync` |
@@ -1253,6 +1257,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | unwaiting-order-replaces-lost-one | fixed | [unwaiting-order-replaces-lost-one.md](bugs/unwaiting-order-replaces-lost-one.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, and the others in that file |
 | upgrade-calls-unopened-offer-open | fixed | [upgrade-calls-unopened-offer-open.md](bugs/upgrade-calls-unopened-offer-open.md) | `crates/wallet/src/intents/activity.rs::an_offer_that_was_sold_is_not_live_until_the_ledger_says_so_again` |
 | upgrade-erases-token-amounts | fixed | [upgrade-erases-token-amounts.md](bugs/upgrade-erases-token-amounts.md) | `crates/wallet/tests/trading/revoked.rs::a_revocation_erases_no_amounts_that_the_new_ledger_bears_out`, `crates/wallet/tests/trading/revoked.rs::nor_those_of_tokens_that_are_gone_if_the_release_was_pinned_and_never_used` |
+| upgrade-hard-link-backup-revives-token | fixed | [upgrade-hard-link-backup-revives-token.md](bugs/upgrade-hard-link-backup-revives-token.md) | `crates/store/tests/journal_copies.rs::hard_links_from_before_an_upgrade_are_a_copy_once_the_folder_has_moved_on` |
 | upgrade-leaves-dead-deposit-reorged | fixed | [upgrade-leaves-dead-deposit-reorged.md](bugs/upgrade-leaves-dead-deposit-reorged.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_whose_deposit_a_fork_has_replaced_before_an_upgrade` |
 | upgrade-loses-votes | fixed | [upgrade-loses-votes.md](bugs/upgrade-loses-votes.md) | None, since the field is gone |
 | upgrade-of-program-alone-loses-ledger | fixed | [upgrade-of-program-alone-loses-ledger.md](bugs/upgrade-of-program-alone-loses-ledger.md) | `crates/provider/tests/together/release/signatures.rs::a_trader_who_upgrades_only_the_program_keeps_the_ledger_once_its_release_is_signed` |
@@ -1279,6 +1284,7 @@ The index of every known bug: 25 open, 14 fixed in part, 27 no fix possible, 17 
 | waiting-order-ignores-agreed-fee | fixed | [waiting-order-ignores-agreed-fee.md](bugs/waiting-order-ignores-agreed-fee.md) | `crates/wallet/tests/trading/watching.rs::a_waiting_order_is_previewed_as_it_is_and_held_to_what_was_agreed` |
 | waiting-orders-bar-cancellation | fixed | [waiting-orders-bar-cancellation.md](bugs/waiting-orders-bar-cancellation.md) | `crates/wallet/tests/trading/watching.rs::an_offer_can_be_cancelled_however_many_orders_wait` |
 | wake-bars-honest-majority | fixed | [wake-bars-honest-majority.md](bugs/wake-bars-honest-majority.md) | `crates/protocol/tests/rules/rivals.rs::a_wake_bars_no_dissenter_whose_headers_are_still_to_come` |
+| wallets-panic-stops-every-start | fixed | [wallets-panic-stops-every-start.md](bugs/wallets-panic-stops-every-start.md) | `tests/market/seeds.rs::a_wallet_that_panics_at_every_start_leaves_its_node_running_and_gives_a_backup` |
 | watch-only-desk-misses-deposits-silently | fixed | [watch-only-desk-misses-deposits-silently.md](bugs/watch-only-desk-misses-deposits-silently.md) | `crates/wallet/tests/trading/feed.rs::a_watcher_that_was_given_no_deposit_addresses_vouches_for_nothing` |
 | watch-only-ending-shares-change | fixed | [watch-only-ending-shares-change.md](bugs/watch-only-ending-shares-change.md) | `crates/wallet/tests/trading/watching.rs::an_unsigned_opening_its_ending_and_the_next_order_share_no_key` and `crates/wallet/tests/trading/reserves.rs::no_two_lots_cancellations_share_a_key_whether_they_are_sent_or_kept_back` |
 | watch-only-previews-market-order | fixed | [watch-only-previews-market-order.md](bugs/watch-only-previews-market-order.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_watch_only_wallet_previews_nothing_that_it_would_refuse` |

@@ -181,7 +181,6 @@ Ids such as W47 are those of the testers' list of promises.
 - The flooded monitor that called honest providers `unproved` was neither reproduced nor ruled out. Its suspected cause is fixed.
 - One liar can still hold a total for up to 121 s, against a target of 10. Junk on calls that are already open is still received.
 - A dead responder or signer stops the node, probably with exit code 0, which a service manager may not restart.
-- A panic in the wallet's `follow` would stop the node at each start, and keep the owner from a backup. No trigger is known.
 - A disk image that is put back revives revoked tokens, as did a clone of hard links once. On Windows, a hung hook's children survive it, and a node in the foreground keeps the passphrase's variables.
 - A mirror that keeps a marker of 0.5.0 may give the error of two journals after a change of passphrase.
 - A host without root keys that carries a delegation with a new release key also sends the old key's notice, so nodes with the new file would refuse both.
@@ -195,3 +194,32 @@ Ids such as W47 are those of the testers' list of promises.
 - A ladder with one added rung seems to lose the warning of a far price for its best rung. A top-up is weighed against the book for the added amount only.
 - A bump with a one-order unlock, or near the end of an order's hour, may promise new lots that can't be signed.
 - With two of three providers lacking their full nodes, the total stayed one block behind for 150 s. The quorum explains that, but "Short gaps" in the search's spec says that the wallet reads such a block itself.
+
+## Since the budget for the downlink
+
+Totals and offers:
+
+- With two providers stopped and two hung, a wallet's search sometimes stood still for about 39 s, and `found` with it. It came mostly with 22 new blocks just after a monitor had returned, and was seen once on `70e2a9fb` too. Single waits of 33 to 45 s followed a provider's pruning or hang.
+- No tester has played a lying monitor, replayed roots, or the feed and exports beside liars since the sure block's second step.
+- A provider that starts after an offer's end, without its ending, can vouch for it for about a second. A restarted provider is sent every listed ending by each of the others, which was not measured with a full book.
+- An earlier copy that `cp` writes into the old files, after a crash in a change of passphrase, can still be deleted. Its seed stays under the new passphrase.
+- A wallet that has panicked can't run `cancel-all`.
+
+Lines:
+
+- A new node on 128 kbit/s had stored nothing of its snapshot after 500 s, and another took 1,157 s and 1.46 times the bytes. Both lacked the fix that keeps late headers. One made 230 connections in five minutes, mostly dials to providers.
+- Relays that together trickle 112 kbit/s can pass for a line of that rate: 1.7 times the line's time on 256 kbit/s, with seven of eight bad.
+- Stripes and advances count against the budget, but it never holds them back. The book's rows are outside it. Undo steps were not run on a slow line.
+- On a slow line, up to 20 blocks come in a random order, so the ledger stands still until nearly all are here.
+- The model books the processor while a message crosses the line, so its slow-line nodes seem short of processor time. It plays neither TCP's time-out of 1 s nor QUIC's smaller window.
+- On a fast line, a provider's word that is over a second late still makes every wallet in use ask for the whole block.
+- An honest answer of over four times the caller's guess can be taken for late on a thin line, and fetched twice. A monitor's 45 s for an opening run on while its own line is full.
+- A slow line that drops packets and has no queue still turns to TCP for 2 minutes. A throttle on UDP's uplink alone is no longer noticed.
+- TCP's time-out of 1 s has no test in CI, and was not tried on longer round trips.
+
+Wakes and crowds:
+
+- A wake within seconds of a provider's hang waits the round's 9 s.
+- Nodes dial again, within one catch-up, a relay that has just had no place for them. In `all-wake`, providers name sleeping relays.
+- An order makes 20 calls, which fills providers' lines at 1,250 orders a second.
+- Relays' offer of the bundles before their first proven run was tried only in the model.
