@@ -58,19 +58,19 @@ These were seen in the wallet's tests, on a simulated line. No fleet was measure
 ## The second step
 
 The sure height is saved in the same write as the position, so it is of that chain. A file without it starts from what every provider has vouched for, and inherits no lapse.
-Only a fork, a rescan, a late find or a withdrawn pin lowers it.
+Only a fork, a rescan, a late find, a withdrawn pin or a new provider lowers it.
 
 A monitor signs its root with no nonce and no time, since a root is true of its chain for ever. It takes each new one to all providers at once, and hosts pass it on in the statements' batches. That is about 410 bytes for each block and feed.
 
 | Option | Result |
 |---|---|
 | Monitors give their root to their own relays | Not built. Statements flow down from providers, so it might never reach the rest |
-| Order a monitor's roots by its clock | Not built. One clock that had been fast would mute it in every relay. Nodes keep the four highest instead, so a replay displaces nothing |
+| Order a monitor's roots by its clock | Not built. One clock that had been fast would mute it in every relay. Nodes keep the four highest instead, so a replay displaces nothing. The one for the node's own tip [comes first](bugs/invalid-blocks-root-masks-monitors-true-root.md) |
 | Put the roots in providers' datagrams | Not built. It would add 410 bytes to each of 14 answers. A node that misses a provider asks the monitors anyway, and their report has the root |
 | The third monitor gets 3 s at each block | Not built. One dead monitor would add that to every wait of an outage. It gets them only while it is within 2 blocks, or unheard since the node came online |
 | Two relayed roots stand in for a provider that is heard | Not built. Relays could keep the third's veto back, which today's direct question prevents. All three must have signed for that |
 | The root ends the wait for a provider that is a second late, in place of a whole block | Not built. Two lying monitors could then hide a payment from a node that hears an honest provider, which promise 1 rules out |
-| A provider that joins lowers the sure height | Built first. A pruned newcomer then took every total back to the wallet's birth, although the whole roster of that time had vouched |
+| A provider that joins leaves the sure height alone | Built, so that a pruned newcomer would not take every total back to the wallet's birth. That [kept a liars' total sure](bugs/newcomer-leaves-liars-total-sure.md), so a join now lowers it |
 | The monitors' search raises the sure height itself | Built first. The wallet did not see it rise, and left a stranger's tokens counted as offered. Only the search's conclusion raises it now |
 
 ### Measured
@@ -98,4 +98,4 @@ The model's monitors have each block as soon as its header, as with a full node.
 
 - While a provider is away, a current total needs two monitors, and a provider that has signed their root.
 - One lying monitor can then stop every total with its veto. Its root looks like that of the only honest monitor.
-- Beside providers that have lost their index of old blocks, a restore needs the same.
+- Beside providers that have lost their index of old blocks, a restore needs the same. So does every wallet's total once such a provider joins.

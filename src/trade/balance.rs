@@ -92,7 +92,7 @@ fn describe(balance: &Balance) -> String {
     let waiting = waiting_line(&balance.waiting_for);
     let unheard = match coin.unheard_providers {
         1.. if coin.total.is_some() => format!(
-            "\nThe monitors or the release vouch for this total in the place of {} of the providers{}.",
+            "\nThis total is sure without the word of {} of the providers{}.",
             coin.unheard_providers,
             if balance.unheard.is_empty() {
                 String::new()
@@ -164,11 +164,13 @@ mod tests {
     }
 
     #[test]
-    fn a_total_says_who_vouches_for_it_while_a_provider_is_unheard() {
+    fn a_total_counts_the_unheard_providers_and_claims_no_voucher() {
         assert_eq!(
-            [0, 2].map(|unheard| described(unheard, Some(9)).contains("in the place of 2")),
+            [0, 2].map(|unheard| described(unheard, Some(9)).contains("without the word of 2")),
             [false, true]
         );
+        // They may be proved to lie, or the wallet may have read the blocks.
+        assert!(!described(2, Some(9)).contains("monitors"));
     }
 
     #[test]

@@ -42,12 +42,12 @@ export function oddReplies(world, browser) {
     }
   });
 
-  it("says who vouches for the total of base coin while providers are unheard", async () => {
+  it("names the providers whose word the total of base coin lacks", async () => {
     await alter("/v1/wallet/balance", ({ coin }) => ({
       coin: { ...coin, unheard_providers: 9 },
       unheard: [MARKUP],
     }));
-    await tab.sees(`in the place of 9 of the providers (${MARKUP})`, tab.region("Balance"));
+    await tab.sees(`without the word of 9 of the providers (${MARKUP})`, tab.region("Balance"));
   });
 
   it("shows every output on request, and keeps a txid within a phone's width", async () => {

@@ -337,7 +337,7 @@ impl Machine {
         (0..).zip(&mut frontier.annexes).for_each(|(id, it)| self.inquiry.describe(id, it));
         frontier.full_line_time = self.out.budget.full_time(self.out.now);
         let firm = self.inquiry.root.into_iter().chain(self.monitors_roots.unanimous);
-        frontier.monitors_root = firm.max_by_key(|root| root.block.height);
+        frontier.monitors_root = firm.max_by_key(|root| crate::monitor::rank(*root, &self.target));
         frontier.relayed_root = self.monitors_roots.agreed;
         frontier
     }

@@ -27,7 +27,8 @@ pub struct Situation {
     pub pin: Option<Root>,
     /// A root that two monitors have each computed from the blocks themselves, and that no third disputes.
     pub monitors_root: Option<Root>,
-    /// The same, but relays may have kept the third's word back. It stands in for no provider that is heard.
+    /// The same, but relays may have kept the third's word back. It stands in only for providers that are no
+    /// longer waited for: those that have lapsed, are stuck, or have pruned the blocks.
     pub relayed_root: Option<Root>,
 }
 

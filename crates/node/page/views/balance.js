@@ -33,7 +33,7 @@ export function balance() {
   }
   const { tokens, coin } = held;
   const names = held.unheard ? ` (${held.unheard.join(", ")})` : "";
-  const hasStandIns = coin.total !== null && coin.unheard_providers > 0;
+  const hasUnheard = coin.total !== null && coin.unheard_providers > 0;
   return card(
     "Balance",
     summary(held),
@@ -57,11 +57,11 @@ export function balance() {
         blockTag(coin.found_at),
         ". That is no sure total.",
       ),
-    hasStandIns &&
+    hasUnheard &&
       h(
         "p.hint",
         {},
-        `The monitors or the release vouch for the total of base coin in the place of ${coin.unheard_providers} of the providers${names}.`,
+        `The total of base coin is sure without the word of ${coin.unheard_providers} of the providers${names}.`,
       ),
     held.deposits && unswept(held.deposits),
     held.not_counted && h("p.hint", {}, held.not_counted),

@@ -23,10 +23,11 @@ use self::observer::Observer;
 pub(crate) use self::queries::Queries;
 use self::queries::Query;
 pub use self::report::*;
-pub(crate) use self::roots::Roots;
 pub use self::roots::SignedRoot;
+pub(crate) use self::roots::{Roots, rank};
 use crate::limits::{
-    MAX_LOCATOR, MAX_MONITORS, REPORTED_HEADER_EFFORT, SIGNATURE_EFFORT, SILENCE, SOUNDING_INTERVAL,
+    KEPT_MONITORS_ROOTS, MAX_LOCATOR, MAX_MONITORS, REPORTED_HEADER_EFFORT, SIGNATURE_EFFORT,
+    SILENCE, SOUNDING_INTERVAL,
 };
 use crate::net::peer::{Errand, Phase};
 use crate::net::sendings::Purpose;
@@ -262,7 +263,7 @@ impl Machine {
     /// Takes such a message from a peer of the swarm.
     pub(crate) fn on_monitor_message(&mut self, id: PeerId, message: &MonitorMessage) {
         match message {
-            MonitorMessage::Roots(roots) if roots.len() <= MAX_MONITORS => {
+            MonitorMessage::Roots(roots) if roots.len() <= MAX_MONITORS * KEPT_MONITORS_ROOTS => {
                 self.on_monitors_roots(id, roots)
             }
             MonitorMessage::GetVersion if self.signer.is_some() => {

@@ -54,8 +54,13 @@ fn is_live(root: Root, target: &Chain) -> bool {
     root.block.height > target.height() || target.contains(root.block)
 }
 
-/// A node keeps the best few of each monitor. So old roots that a relay replays displace nothing.
-fn rank(root: Root, target: &Chain) -> impl Ord + use<> {
+/// A node keeps the best few of each monitor, and searches the best that they agree on. So old roots that a relay
+/// replays displace nothing. The root of the target's tip comes first, since higher ones may be of invalid blocks.
+pub(crate) fn rank(root: Root, target: &Chain) -> impl Ord + use<> {
+    (root.block == target.id(), recency(root, target))
+}
+
+fn recency(root: Root, target: &Chain) -> impl Ord + use<> {
     (is_live(root, target), root.block.height, root)
 }
 
@@ -93,8 +98,13 @@ impl Word {
         self.held.truncate(KEPT_MONITORS_ROOTS);
     }
 
-    fn best_signed(&self, target: &Chain) -> Option<SignedRoot> {
-        self.held.iter().filter_map(|it| it.signed).max_by_key(|it| rank(it.root, target))
+    /// Those that peers may need, the highest first. Only a root that is on the target outdates others.
+    fn current(&self, target: &Chain) -> Vec<SignedRoot> {
+        let mut roots = Vec::from_iter(self.held.iter().filter_map(|it| it.signed));
+        roots.sort_by_key(|it| std::cmp::Reverse(recency(it.root, target)));
+        let last = roots.iter().position(|it| target.contains(it.root.block));
+        roots.truncate(last.map_or(roots.len(), |last| last + 1));
+        roots
     }
 
     /// When it stops holding back a root that it has not signed, and that others had at `seconded_at`. Roots of
@@ -108,7 +118,7 @@ impl Word {
         let live = self.held.iter().filter(|it| is_live(it.root, target));
         match live.map(|it| it.root.block.height).max() {
             Some(own) if own >= root.block.height => None,
-            Some(own) if own + MAX_LAG >= root.block.height => {
+            Some(own) if own.saturating_add(MAX_LAG) >= root.block.height => {
                 Some(seconded_at.max(online_since) + LAST_MONITOR_WAIT)
             }
             _ if self.heard_at >= Some(online_since) => Some(Duration::ZERO),
@@ -122,9 +132,9 @@ impl Word {
 pub(crate) struct Roots {
     /// In the roster's order.
     words: Vec<Word>,
-    /// The highest that two have signed and that no other holds back.
+    /// The best that two have signed and that no other holds back.
     pub agreed: Option<Root>,
-    /// The highest that all have signed.
+    /// The best that all have signed.
     pub unanimous: Option<Root>,
 }
 
@@ -158,21 +168,24 @@ impl Roots {
                 let due = word.yields_at((root, second.came_at), online_since, target);
                 due.is_some_and(|due| alarm.reached(now, due))
             };
-            agreed.extend(others.all(has_yielded).then_some(root));
-            unanimous.extend((times.len() == self.words.len()).then_some(root));
+            // Beside the root of a made-up block, an honest monitor would look behind.
+            let is_agreed = target.contains(root.block) && others.all(has_yielded);
+            let is_unanimous = times.len() == self.words.len();
+            agreed.extend((is_agreed || is_unanimous).then_some(root));
+            unanimous.extend(is_unanimous.then_some(root));
         }
         let best = |roots: Vec<Root>| {
-            roots.into_iter().filter(|it| is_live(*it, target)).max_by_key(|it| it.block.height)
+            roots.into_iter().filter(|it| is_live(*it, target)).max_by_key(|it| rank(*it, target))
         };
         let before = (self.agreed, self.unanimous);
         (self.agreed, self.unanimous) = (best(agreed), best(unanimous));
         before != (self.agreed, self.unanimous)
     }
 
-    /// The best of each monitor, for a peer that subscribes.
+    /// The current ones of each monitor, for a peer that subscribes.
     pub fn held(&self, target: &Chain) -> Option<Message> {
-        let best = Vec::from_iter(self.words.iter().filter_map(|it| it.best_signed(target)));
-        (!best.is_empty()).then_some(Message::Monitor(MonitorMessage::Roots(best)))
+        let roots = Vec::from_iter(self.words.iter().flat_map(|it| it.current(target)));
+        (!roots.is_empty()).then_some(Message::Monitor(MonitorMessage::Roots(roots)))
     }
 }
 
@@ -195,8 +208,10 @@ impl Machine {
                     return self.refuse_statement(from);
                 }
                 word.take(now, root, Some(signed), &self.target);
-                if self.host.is_some() && word.best_signed(&self.target) == Some(signed) {
-                    self.gossip.on_root(now, signed);
+                if self.host.is_some()
+                    && let Some(at) = word.current(&self.target).iter().position(|it| *it == signed)
+                {
+                    self.gossip.on_root(now, signed, at == 0);
                 }
                 self.alarms.review.ring();
             }

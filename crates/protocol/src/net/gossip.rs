@@ -24,8 +24,8 @@ struct Outgoing {
 
 pub(crate) struct Gossip {
     outgoing: Vec<Outgoing>,
-    /// The roots that relays, and leaves, have yet to get.
-    owed_roots: [BTreeMap<MonitorId, SignedRoot>; 2],
+    /// The roots that relays, and leaves, have yet to get: each monitor's highest, and one other.
+    owed_roots: [BTreeMap<(MonitorId, bool), SignedRoot>; 2],
     root_changes: BTreeMap<MonitorId, Allowance>,
     /// When relays, and leaves, were last sent a batch, and when their next is due.
     sent_at: [Duration; 2],
@@ -86,11 +86,13 @@ impl Gossip {
         self.plan_batches(now, hurry);
     }
 
-    /// Takes a monitor's best root. One that signs many is passed on as seldom as such a provider.
-    pub fn on_root(&mut self, now: Duration, signed: SignedRoot) {
+    /// Takes a monitor's new root. One that signs many is passed on as seldom as such a provider.
+    pub fn on_root(&mut self, now: Duration, signed: SignedRoot, is_highest: bool) {
         let changes = self.root_changes.entry(signed.monitor).or_default();
         let hurry = changes.take(now, 1, CHANGE_BURST, CHANGE_INTERVAL);
-        self.owed_roots.iter_mut().for_each(|owed| _ = owed.insert(signed.monitor, signed));
+        self.owed_roots
+            .iter_mut()
+            .for_each(|owed| _ = owed.insert((signed.monitor, is_highest), signed));
         self.plan_batches(now, hurry);
     }
 

@@ -114,7 +114,7 @@ impl Machine {
         self.send_held(id);
     }
 
-    /// Sends the last statement of every provider, and the best root of every monitor.
+    /// Sends the last statement of every provider, and the current roots of every monitor.
     pub(super) fn send_held(&mut self, id: PeerId) {
         let held = [self.gossip.held(), self.monitors_roots.held(&self.target)];
         held.into_iter().flatten().for_each(|batch| self.send_reply(id, batch));

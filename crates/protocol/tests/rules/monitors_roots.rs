@@ -127,3 +127,67 @@ fn a_host_passes_on_a_monitors_best_root_and_a_flood_of_them_only_slowly() {
     let late = provider.visit(Hello { join: true, ..Hello::default() });
     assert!(provider.hear(late, Message::Subscribe(Feed::Changes)).contains(&last.unwrap()));
 }
+
+#[test]
+fn roots_of_invalid_blocks_above_the_target_hide_none_of_its_own() {
+    for invalid in [2, 6] {
+        let mut bench = following();
+        bench.blocks.fork("b", "a5", invalid);
+        for block in (6..6 + invalid).map(|height| format!("b{height}")).chain(["a6".into()]) {
+            (0..3).for_each(|monitor| bench.relay_root(monitor, (&block, 1)));
+        }
+        let (frontier, own) = (bench.machine.frontier(), Some(root(&bench.blocks, "a6", 1)));
+        assert_eq!((frontier.relayed_root, frontier.monitors_root), (own, own), "{invalid}");
+    }
+}
+
+#[test]
+fn a_root_that_came_before_its_block_counts_with_that_below_roots_of_invalid_ones() {
+    let mut bench = following();
+    bench.blocks.fork("b", "a6", 2);
+    for block in ["b7", "b8", "a7"] {
+        (0..3).for_each(|monitor| bench.relay_root(monitor, (block, 1)));
+    }
+    bench.providers.iter_mut().for_each(|script| script.tip = "a7".into());
+    bench.wait(10);
+    assert_eq!(bench.machine.frontier().relayed_root, Some(root(&bench.blocks, "a7", 1)));
+}
+
+#[test]
+fn a_host_passes_on_the_root_of_its_own_block_beside_a_higher_one() {
+    let mut blocks = Blocks::new();
+    blocks.monitors = 3;
+    let mut provider = Provider::in_world(blocks, ROSTER);
+    let member = provider.visit(Hello { join: true, ..Hello::default() });
+    provider.hear(member, Message::Subscribe(Feed::Changes));
+    let roots = ["a9", "a1"].map(|it| signed(&provider.blocks, 0, root(&provider.blocks, it, 1)));
+    let monitor = provider.visit(Hello::default());
+    let has_both = |sent: Vec<Message>| {
+        let passed = Vec::from_iter(sent.into_iter().flat_map(|it| match it {
+            Message::Monitor(MonitorMessage::Roots(roots)) => roots,
+            _ => Vec::new(),
+        }));
+        roots.iter().all(|it| passed.contains(it))
+    };
+    let mut sent = provider.hear(monitor, message(&roots));
+    provider.pass(Duration::from_secs(1));
+    sent.append(&mut provider.sent);
+    assert!(has_both(sent));
+    let late = provider.visit(Hello { join: true, ..Hello::default() });
+    assert!(has_both(provider.hear(late, Message::Subscribe(Feed::Changes))));
+}
+
+#[test]
+fn two_monitors_cannot_outrun_the_thirds_veto_with_a_block_above_the_target() {
+    for (honest, height) in [(6, 9), (u32::MAX - 1, u32::MAX)] {
+        let mut bench = following();
+        for (monitor, height, hash) in [(0, honest, 1), (1, height, 2), (2, height, 2)] {
+            let mut root = root(&bench.blocks, "a6", hash);
+            root.block.height = height;
+            let signed = signed(&bench.blocks, monitor, root);
+            bench.relay(0, message(&[signed]));
+        }
+        bench.wait(limits::LAST_MONITOR_WAIT.as_secs());
+        assert_eq!(bench.machine.frontier().relayed_root, None, "{height}");
+    }
+}

@@ -181,9 +181,13 @@ impl Search {
         (providers != self.enrolled && !providers.is_empty()).then_some(providers)
     }
 
-    /// Counts nothing as searched with `provider`.
+    /// Counts nothing as searched with `provider`, and so nothing as sure, until it or a stand-in has vouched.
     pub(crate) fn start_again(&mut self, provider: ProviderKey, genesis: u32) {
-        self.position.cursors.insert(provider, self.start(genesis).min(self.position.front));
+        let start = self.start(genesis).min(self.position.front);
+        self.position.cursors.insert(provider, start);
+        self.findings.seen_before = self.findings.seen_before.min(start);
+        self.sure.forget_above(start);
+        self.sure.has_older = false;
     }
 
     /// The first of the blocks that a file with no completeness may count as searched, though

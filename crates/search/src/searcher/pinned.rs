@@ -43,8 +43,6 @@ pub(super) fn end_stand_ins(turn: &mut Turn) {
         progress.links.stand_ins.remove(&key);
         progress.links.older_next.remove(&Some(key));
         progress.start_again(key, turn.ledger.genesis_height());
-        progress.sure.forget_above(progress.cursor(&key));
-        progress.sure.has_older = false;
         if let Some(mut findings) = turn.wallet.older().map(|(_, findings)| findings.clone())
             && findings.searched.remove(&key)
         {

@@ -10,6 +10,7 @@ mod laggards;
 mod liars;
 mod long_gaps;
 mod monitored;
+mod newcomers;
 mod older;
 mod oversized;
 mod pin;

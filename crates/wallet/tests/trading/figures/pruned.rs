@@ -495,6 +495,11 @@ fn new_providers_that_are_pruned_leave_no_gap_in_blocks_that_were_whole() {
     let mut line = Line::to([Provider::pruned(200), Provider::pruned(200)]);
     line.first_key = 1;
     pass(&mut line, &world, &mut trader, &[0, 1], 5);
+    assert!(has_found_all(&world, &mut trader));
+    // The one that has left may have lied, so the total is for an older block. A gap would leave none.
+    assert!(trader.balance(&world).coin.total.is_some() && !is_current(&world, &mut trader));
+    line.providers.fill_with(Provider::honest);
+    pass(&mut line, &world, &mut trader, &[0, 1], 20);
     assert!(is_current(&world, &mut trader));
 }
 
