@@ -44,10 +44,14 @@ pub(crate) fn expand(
     let sane = (1..=MAX_PROVIDERS).contains(&providers.count);
     Mistake::unless(sane, &span, "the number of providers must be from 1 to 64")?;
     providers.line.check(scenario.homes.is_some(), &span)?;
+    Mistake::unless(providers.monitors <= MAX_MONITORS, &span, "a roster has up to 3 `monitors`")?;
+    let sane = providers.monitors == 0 || scenario.homes.is_none();
+    Mistake::unless(sane, &span, "in the home world, `monitors` belongs in `[homes]`")?;
 
     let table = scenario.homes.as_ref();
     let mix = table.map(|table| table.get_ref().mix(&table.span())).transpose()?;
     let homes = table.map(|table| table.get_ref().homes());
+    let monitors = table.map_or(providers.monitors, |table| table.get_ref().monitors);
     for limits in scenario.limits.iter().chain(scenario.events.values()) {
         for name in limits.get_ref().by_line.keys() {
             let is_known = homes.as_ref().is_some_and(|homes| homes.lines.contains(name));
@@ -63,9 +67,6 @@ pub(crate) fn expand(
     let sane = world.full_nodes != FullNodes::BehindLine || homes.is_some();
     Mistake::unless(sane, &span, "full nodes can be `behind-line` only with a `[homes]` table")?;
     world.traders = world.traders.min(nodes);
-    // While a provider is away, a wallet's total needs monitors.
-    let needed = if world.traders > 0 { MAX_MONITORS } else { 0 };
-    let monitors = table.map_or(needed, |table| table.get_ref().monitors);
     for group in &scenario.fleet {
         if let Start::Away { blocks } = group.get_ref().start {
             let message = "the group left before the history begins: raise `snapshot_age_blocks`";

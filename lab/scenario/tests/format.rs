@@ -186,6 +186,8 @@ fn errors_name_the_line_and_the_cause() {
             "one wallet",
         ),
         ("\n[providers]\nline.loss = 0.01", 2, "needs a `[homes]` table"),
+        ("\n[providers]\nmonitors = 4", 2, "up to 3 `monitors`"),
+        ("[homes]\n[providers]\nmonitors = 3", 2, "belongs in `[homes]`"),
         ("\n[homes]\nlines.wet = { share = 1, line.loss = 1 }", 2, "write 1% as 0.01"),
         ("\n[homes]\nlines.dsl.share = 0.5", 2, "lines must add up to 1"),
         ("\n[homes]\nrouters = { open = 0.5 }", 2, "routers must add up to 1"),

@@ -259,7 +259,8 @@ impl<'a> Checker<'a> {
             Action::Host(Host::Provider(provider), event) => {
                 self.judge.roster.apply(*provider, event, now);
             }
-            // No promise depends on monitors, so what befalls them excuses nothing.
+            // What befalls monitors excuses nothing. A total needs them while a provider is away,
+            // so such a scenario must leave two of them sound.
             Action::Host(Host::Monitor(_), _) | Action::Chain(_) => {}
         }
         if let Some(event) = step.event {

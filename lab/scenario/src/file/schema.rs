@@ -26,11 +26,13 @@ pub(crate) struct Scenario {
 pub(crate) struct Providers {
     pub count: u32,
     pub line: Line,
+    /// The standard world's monitors. The home world has its own key.
+    pub monitors: u32,
 }
 
 impl Default for Providers {
     fn default() -> Self {
-        Providers { count: 14, line: Line::PROVIDER }
+        Providers { count: 14, line: Line::PROVIDER, monitors: 0 }
     }
 }
 
