@@ -827,3 +827,40 @@ Models that wrote none of these changes read them. Each change follows from its 
 | `one_slow_honest_provider_among_thirteen_quick_liars_...` | The history and the older total, for three kinds of liar |
 | `so_may_that_of_a_ladder...` | That the last row's repeat gives the same item |
 | `lose_cancellation_without_reserve` | Which refusal its set-up gets |
+
+## The checks that changed with the monitors' roots and the downlink's budget
+
+A model that wrote none of these changes read `70e2a9fb..416e955d`. It ran nothing.
+
+| Check or promise | Verdict |
+|---|---|
+| The expected failures of hidden-deposit-total-has-no-caveat, disputes-rush-at-each-block and hard-links-back-in-their-own-folder | Stricter: the same assertions must now hold |
+| `figures::random`, and the two set-ups in `figures::liars` that asserted a wrong total | Stricter. Only a pin excuses a wrong total |
+| The wallet's tests that were given monitors, or moved to a real searcher | As strict for the new promise, with the same times. The harness brings the monitors' root with no delay |
+| `a_provider_that_is_far_behind_…` and `a_frozen_provider_beside_pruned_ones_…` | The behaviour has changed: no total at the tip is sound there. They require the right `found`, and the right total for the frozen provider's block |
+| `a_pruned_provider_is_asked_for_the_spend_of_a_late_find_…` | **Weaker than it need be.** Any total for an older block passes |
+| `a_pruned_provider_is_asked_for_the_spend_of_an_old_coin_…` | **Weaker than it need be.** Its set-up checks the block of `found`, and not the amount |
+| `a_restart_forgets_no_amount_although_one_provider_is_away` | **Weaker than it need be.** The deposit and the sure block now share one save, so it does not show that a block's becoming sure is written |
+| Four tests of history in `shares.rs` | **Weaker than they need be.** They count bundles that were begun, and no longer those that were sent whole |
+| `only_an_order_during_a_catch_up_…`, at 1,000 blocks in place of 10 | **Weaker than it need be.** Nothing shows that a brief catch-up with no order calls no provider |
+| Every scenario with traders and no `[homes]` now has three monitors | **Weaker than it need be.** Monitors also shorten the waits of promises 1 to 3, and no scenario can do without them. Only one in which a provider gives no root needs them |
+| `editions_that_are_never_completed_…`, with 10 ms for each part | As strict. It still requires over 60 parts, and the same bound on memory |
+| The turn to TCP, the moved test of long messages, headers in the bench's datagrams, the `cut` row, the fuzz targets and the planted fault | As strict. The babbler has five more kinds, so its seeds give other draws |
+| Eleven scripts that were run by hand | Tests in CI replace them. Those of slow lines use the model or a bench, and no real line. What remains of migration-bars-restored-exports has no expected failure |
+| Promise 1: a total is right if one provider is honest | No way round it was found for a fixed roster, true monitors and a true pin. A provider that joins takes no sure block back while it is away. "Proved to lie" includes blame, which a forfeited dispute can bring if the proof system is broken |
+| Monitors: a third's other root voids that of two | **Says too much.** It must come first, and through relays that may withhold it. Two that sign a root for a block 3 above the tip make the third look behind. A sure block is not taken back |
+| The search: a restart does not take the sure block back | **Says too much.** It is written with the next change, at a stop, or every 50 blocks, so a crash can |
+| Lines that promise less | Two false monitors and one liar can make a total wrong while the others are away, where it took most of the roster. A total that rests on a pin or on monitors is no longer called unsure. While a provider is away, totals need two monitors, and one can stop them. A throttle on UDP's uplink goes unnoticed, a question shows how far behind a node is, and an expelled relay is dialled again after ten minutes |
+
+The six checks that were weaker than they need be have been restored, and pass. None found a fault in the product.
+
+| Check | Now |
+|---|---|
+| `…_the_spend_of_a_late_find_…` | Every total on the way must be right for its own block |
+| `…_the_spend_of_an_old_coin_…` | Its set-up checks the amount too |
+| `a_restart_forgets_no_amount_…` | The deposit is saved while the history is incomplete, so the last save holds the sure block alone |
+| The tests of history in `shares.rs` | They count whole bundles. Beside a crowd, four are whole in two seconds and a fifth is begun. It was five while a bundle left in one piece and was paid for afterwards. The test asserts both counts |
+| A brief catch-up | With no order it dials and asks no provider |
+| The scenarios | Only `market` has monitors, by `monitors` in its `[providers]`. With 12 real nodes and no monitors it fails, since its traders never get a total beside the silent provider. The other six pass without them: `all-lie` and `market-outage` with 12 nodes, `crashes` with 20, and the rest at their own size |
+
+What remains of migration-bars-restored-exports is now an open bug with an expected failure.

@@ -1,7 +1,7 @@
 # migration-bars-restored-exports: after `wallet migrate`, a restored copy refuses its exports, and names a remedy that does not help
 
-- **State:** fixed in part
-- **Test:** `crates/wallet/tests/trading/reach.rs::a_restored_copy_that_cannot_find_a_migrations_input_lists_a_receipt_and_exports`
+- **State:** open
+- **Test:** `crates/wallet/tests/trading/reach.rs::a_restored_copy_exports_after_a_migration_that_an_older_release_signed`
 - **Found by:** a model that tried to break a fix
 
 No release had it. 0.7.0 exported, but called the migration a purchase.
@@ -9,6 +9,7 @@ No release had it. 0.7.0 exported, but called the migration a purchase.
 **Cause.** A migration has the form of a sweep, and a restore does not know its far input's key. The wallet takes it for a sweep of deposit addresses that it lacks, so its history is incomplete and its feed has no `final_to`.
 
 **Fix.** A migration has transaction version 1, and so does a version of it with a higher fee. A copy that does not know its inputs lists it as a receipt, since the funds entered the totals then. Its fee is what the wallet's counted coin lost.
+`a_restored_copy_that_cannot_find_a_migrations_input_lists_a_receipt_and_exports` tests that.
 
 | Option | Result |
 |---|---|

@@ -291,8 +291,8 @@ fn one_address_may_have_all_of_a_relays_places_until_others_want_them() {
     assert_eq!(relay.machine.stats().inbound_peers, 18);
 }
 
-fn begins_bundle(message: &Message) -> bool {
-    matches!(message, Message::Bundle { part: 0, .. })
+fn ends_bundle(message: &Message) -> bool {
+    matches!(message, Message::Bundle { part, parts, .. } if part + 1 == *parts)
 }
 
 #[test]
@@ -310,7 +310,7 @@ fn an_address_that_claims_the_longest_wait_in_every_place_gets_only_half_of_the_
     let [_, modest] = [fetch(GREEDY, 40, u32::MAX), fetch(MODEST, 1, 0)];
     // Time for 40 bundles.
     (0..210).for_each(|_| provider.pass(10_000));
-    let served = provider.sent_to(modest, begins_bundle);
+    let served = provider.sent_to(modest, ends_bundle);
     assert!(served >= 18, "{served}");
 }
 
@@ -332,7 +332,7 @@ fn a_peer_on_tcp_gets_history_before_those_on_quic_that_have_waited_a_little_lon
         });
         // Time for 30 bundles.
         (0..150).for_each(|_| provider.pass(10_000));
-        provider.sent_to(on_tcp, begins_bundle)
+        provider.sent_to(on_tcp, ends_bundle)
     };
     let [ahead, behind] = [2_000, 20_000].map(bundles_over_tcp);
     assert!(ahead >= 12 && behind <= 5, "{ahead} and {behind}");
@@ -355,7 +355,7 @@ fn a_peer_that_lacks_only_the_newest_blocks_goes_before_those_that_have_waited_l
         });
         // Time for 30 bundles.
         (0..150).for_each(|_| provider.pass(10_000));
-        provider.sent_to(newcomer, begins_bundle)
+        provider.sent_to(newcomer, ends_bundle)
     };
     let [near, far] = [80, 40].map(bundles_from);
     assert!((12..=16).contains(&near) && far <= 5, "{near} and {far}");
@@ -376,9 +376,11 @@ fn history_leaves_a_providers_line_to_a_crowd_but_for_a_tenth() {
             (0..callers_a_tick).for_each(|_| _ = provider.call(GREEDY, Hello::default()));
             provider.pass(10_000);
         }
-        provider.sent_to(fetcher, begins_bundle)
+        let begun = provider.sent_to(fetcher, |it| matches!(it, Message::Bundle { part: 0, .. }));
+        (begun, provider.sent_to(fetcher, ends_bundle))
     };
-    assert_eq!([0, 1].map(bundles_in_two_seconds), [20, 5]);
+    // A tenth of the cap carries four whole bundles in that time.
+    assert_eq!([0, 1].map(bundles_in_two_seconds), [(20, 20), (5, 4)]);
 }
 
 #[test]

@@ -56,13 +56,18 @@ pub fn build(inputs: &[OutPoint], outputs: Vec<TxOut>) -> Transaction {
 
 impl Cheat {
     pub fn new(trader: &Trader) -> Self {
+        Self::with_far_keys(trader, &[])
+    }
+
+    /// It also has the keys at these indices, which are outside the rings.
+    pub fn with_far_keys(trader: &Trader, far: &[u32]) -> Self {
         let (secp, mut keys) = (Secp256k1::new(), BTreeMap::new());
         let master =
             Xpriv::new_master(NetworkKind::Test, trader.seed().bytes().as_slice()).unwrap();
         for branch in ["0'/0", "0'/1", "4936532'/0", "4936532'/1", "4936532'/2"] {
             let path: DerivationPath = format!("m/86'/1'/{branch}").parse().unwrap();
             let chain = master.derive_priv(&secp, &path).unwrap();
-            for index in 0..RING_KEYS {
+            for index in (0..RING_KEYS).chain(far.iter().copied()) {
                 let key = chain.derive_priv(&secp, &[index.into()]).unwrap().to_keypair(&secp);
                 let script = ScriptBuf::new_p2tr(&secp, key.x_only_public_key().0, None);
                 keys.insert(script, key.tap_tweak(&secp, None).to_keypair());

@@ -104,6 +104,12 @@ fn a_restart_forgets_no_amount_although_one_provider_is_away() {
     world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
     world.mine(1);
     trader.wallet.follow(&world.shown());
+    let all = [HONEST, LIAR, [3; 32]];
+    trader.wallet.conclude(&all, &[], &all[..2], 0);
+    all[..2].iter().for_each(|provider| trader.search(&world, *provider, true));
+    // The deposit is written now, so the next save holds only that its block became sure.
+    trader.save();
+    assert!(history(&trader).incomplete_from.is_some());
     search_beside_a_dead_provider(&world, &mut trader.wallet, 3);
     trader.save();
     let whole = history(&trader);

@@ -3,6 +3,7 @@
 use bitcoin::ScriptBuf;
 use bitcoin::bip32::{DerivationPath, Xpriv, Xpub};
 use bitcoin::secp256k1::Secp256k1;
+use bitcoin::transaction::Version;
 use kestrel_chain::RUN_BLOCKS;
 use kestrel_wallet::Action;
 use kestrel_wallet::api::{Kind, TaxPeriod, Uncounted, Units};
@@ -179,6 +180,27 @@ fn a_restored_copy_that_cannot_find_a_migrations_input_lists_a_receipt_and_expor
             assert!(!taxes.lines().skip(1).any(sends) && item.received.is_empty(), "{taxes}");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "open bug migration-bars-restored-exports")]
+fn a_restored_copy_exports_after_a_migration_that_an_older_release_signed() {
+    let (mut world, mut owner, _) = market();
+    world.pay(&script_at(&owner, COIN_CHAIN, 3_000), 70_000, 0);
+    world.mine(20);
+    owner.wallet.look_further(3_100).unwrap();
+    owner.wallet.rescan(0);
+    owner.sync(&mut world);
+    owner.place(&mut world, Action::Migrate);
+    // Up to 0.7.0, a migration had the version of every other transaction.
+    let mut older = world.sent.last().unwrap().clone();
+    older.version = Version::TWO;
+    world.mine_only(vec![Cheat::with_far_keys(&owner, &[3_000]).sign(&world, older)]);
+    world.mine(10);
+    let mut copy = owner.restored(&mut world, 0);
+    assert_eq!(totals(&mut copy, &mut world), totals(&mut owner, &mut world));
+    let export = copy.wallet.csv();
+    assert!(export.is_ok(), "open bug migration-bars-restored-exports: {export:?}");
 }
 
 #[test]

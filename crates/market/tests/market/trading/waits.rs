@@ -96,6 +96,10 @@ fn shortlists_around_catch_up(blocks: u32, seconds: u64) -> [usize; 2] {
     (taker.is_synced, taker.stays_at, taker.target) = (false, Some(height), height);
     floor.turn(TAKER);
     floor.nodes[TAKER].target = height + blocks;
+    floor.turn(TAKER);
+    floor.run(Duration::ZERO);
+    let taker = &floor.nodes[TAKER];
+    assert_eq!((taker.dials, taker.shortlist_calls), (0, 0), "no order waits yet");
     for _ in 0..=seconds {
         assert_eq!(floor.buy(Duration::from_secs(1)), Some(Err(Error::Unsynced.into())));
     }

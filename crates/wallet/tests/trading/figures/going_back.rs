@@ -34,7 +34,7 @@ fn a_pruned_provider_is_asked_for_the_spend_of_a_late_find_though_its_next_table
         line.run((&world, &world.shown()), &mut found.wallet, trips * ROUND_TRIP, |_| {});
         world.mine(1);
         found.skip(&world);
-        listen(&mut line, &world, &mut found, 20);
+        super::pass(&mut line, &world, &mut found, &[0, 1, 2, 3], 20);
         assert!(has_found_all(&world, &mut found), "{trips}");
         assert_ne!(is_coin_right(&mut found, &world), Some(false), "{trips}");
     }

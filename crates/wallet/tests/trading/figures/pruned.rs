@@ -2,7 +2,7 @@
 
 use kestrel_wallet::api::{State, Units};
 use kestrel_wallet::query::Query;
-use kestrel_wallet::{Action, Error, Ledger};
+use kestrel_wallet::{Action, Error};
 
 use super::{
     ALL, SECOND, failing, hanging, has_found_all, is_current, listen, missed, pass, silent_liar,
@@ -305,7 +305,7 @@ fn a_pruned_provider_is_asked_for_the_spend_of_an_old_coin_that_is_found_late() 
         trader.skip(&world);
         let mut line = Line::to([Provider::pruned(30), Provider::hiding(), failing()]);
         pass(&mut line, &world, &mut trader, &[0, 1], 50);
-        assert_eq!(trader.balance(&world).coin.found_at, Some(world.shown().block()));
+        assert!(has_found_all(&world, &mut trader));
         if restarts {
             trader.save();
             trader.restart(&world);
