@@ -11,7 +11,7 @@ use kestrel_messages::Wanted;
 use super::allowances::{Allowances, Reserve};
 use super::turn::Turn;
 use super::{Wait, doubled};
-use crate::limits::{MAX_WANTED_NAMES, REPLY_BYTES, SEARCH_BACKOFF};
+use crate::limits::{MAX_WANTED_NAMES, REPLY_BYTES, SEARCH_BACKOFF, SHORT_GAP_BLOCKS};
 
 #[derive(Default)]
 pub(super) struct Objects {
@@ -110,7 +110,9 @@ impl Objects {
         let mut requests = Vec::new();
         for ((root, is_free), mut names) in by_root {
             names.sort_by_key(|name| *name.heights().start());
-            for names in names.chunks(MAX_WANTED_NAMES) {
+            // A call has only one reply's worth under way, so the rest of a short gap would wait for the slowest of that.
+            let is_short_gap = is_free && names.len() <= SHORT_GAP_BLOCKS as usize;
+            for names in names.chunks(if is_short_gap { 1 } else { MAX_WANTED_NAMES }) {
                 let payers = if is_free { Some(Vec::new()) } else { allowances.payers(root, turn) };
                 let Some(payers) = payers else { break };
                 for name in names {
