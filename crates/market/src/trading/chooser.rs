@@ -30,6 +30,9 @@ pub(super) struct Chooser {
 pub(super) struct Choice {
     /// The fill to try, and then any drawn offers that can stand in for it.
     pub fills: Vec<Fill>,
+    /// The next offers within a near tie, best first. A row that has just been taken would otherwise cost the wait
+    /// for the slowest provider's verdict.
+    pub spares: Vec<Fill>,
     /// Whether providers have already found the first of those unspent.
     pub is_checked: bool,
     /// If not, the wait ran out while a better row might still have come.
@@ -97,6 +100,7 @@ impl Chooser {
             let races = !self.is_dry_run;
             fills.iter().position(|fill| shortlists.vouches_for(turn, &fill.row.outpoint, races))
         });
+        let spares = if checked.is_some() { Vec::new() } else { self.spares(turn, wish, &fills) };
         let is_first = !std::mem::replace(&mut self.has_chosen, true);
         match self.shortlists.take() {
             used if self.is_dry_run && is_first => turn.agenda.previewed = used,
@@ -108,7 +112,7 @@ impl Chooser {
             wish.substitute(&fills[0], &fills[place]);
             fills.drain(..place);
         }
-        Poll::Ready(Choice { fills, is_checked: checked.is_some(), is_certain })
+        Poll::Ready(Choice { fills, spares, is_checked: checked.is_some(), is_certain })
     }
 
     /// The time by which a quote that is better than `fill` should be back in the book, if the last
@@ -121,6 +125,23 @@ impl Chooser {
         let rows = listings.flat_map(|held| held.rows(self.side, now)).collect();
         let best = wish.clone().next_among(rows, Reach::NEAR_TIE, |_| None).pop()?.row.outpoint;
         restaking.iter().find(|(held, _)| held.listing.outpoint() == best).map(|(_, until)| *until)
+    }
+
+    /// `wish` has yet to choose the `fills`.
+    fn spares(&self, turn: &Turn, wish: &Wish, fills: &[Fill]) -> Vec<Fill> {
+        let is_offer = |fill: &Fill| fill.row.quote.is_none();
+        if !fills.first().is_some_and(is_offer) {
+            return Vec::new();
+        }
+        let shortlists = self.shortlists.as_ref();
+        let mut rows = turn.gossip.book().rows(self.side, turn.now());
+        rows.retain(|row| !shortlists.is_some_and(|it| it.is_taken(row)));
+        let is_open = |row: &Row<'_>| shortlists.is_none_or(|it| it.seems_open(row));
+        // Equal places leave the offers in the order of their prices.
+        let mut spares =
+            wish.clone().next_among(rows, Reach::NEAR_TIE, |row| is_open(row).then_some(0));
+        spares.retain(|spare| is_offer(spare) && fills.iter().all(|fill| fill.row != spare.row));
+        spares
     }
 
     /// The fills to try, and the wish as it is afterwards. Rows that the providers' answers speak

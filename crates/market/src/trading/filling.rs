@@ -391,15 +391,16 @@ impl Filling {
 
     /// Starts on a live row, or on the offers of which it is to take one.
     fn begin(&mut self, turn: &mut Turn, ticket: &Ticket, choice: Choice) {
-        let Choice { mut fills, is_checked, .. } = choice;
+        let Choice { mut fills, spares, is_checked, .. } = choice;
+        fills.extend_from_slice(&spares);
         self.began = turn.now();
         let lots = Vec::from_iter(fills.iter().filter_map(|fill| match &fill.source {
             Source::Standing(offer) => Some((offer.outpoint, offer.prevout())),
             Source::Live(_) => None,
         }));
         if !lots.is_empty() {
-            self.stage =
-                Stage::Taking(fills, (!is_checked).then(|| UnspentCheck::of_any(turn, lots)));
+            let check = (!is_checked).then(|| UnspentCheck::of_any(turn, lots, spares.len()));
+            self.stage = Stage::Taking(fills, check);
             return;
         }
         if ticket.order.dry_run {

@@ -195,6 +195,11 @@ impl Shortlists {
         row.id.quote.is_none() && self.is_contested() && denials > self.half().max(1)
     }
 
+    /// While others are buying too, only the rows that most answers name do.
+    pub fn seems_open(&self, row: &Row<'_>) -> bool {
+        self.is_named(row) || !self.is_contested()
+    }
+
     /// Whether most of the answers name a row.
     pub fn is_named(&self, row: &Row<'_>) -> bool {
         self.votes(row) > self.half()

@@ -42,6 +42,8 @@ enum Finding {
     Underpaid,
     /// It has the outputs, and can name no shortfall.
     Unweighed,
+    /// Of the outputs of which any will do, it has only a spare.
+    Spare,
 }
 
 pub(super) struct UnspentCheck {
@@ -51,6 +53,8 @@ pub(super) struct UnspentCheck {
     surplus: u64,
     /// If any one of the outputs will do, how many providers have each unspent.
     vouchers: Option<Vec<usize>>,
+    /// How many of those, at the end, are spares.
+    spares: usize,
     /// Whether only a spend in the mempool counts.
     seeks_buyer: bool,
 }
@@ -60,9 +64,10 @@ impl UnspentCheck {
         Self::with_ancestors(turn, TakersInputs { outputs, least_fee_rate: 0, surplus: u64::MAX })
     }
 
-    /// A check that passes if any of the outputs is unspent.
-    pub fn of_any(turn: &mut Turn, outputs: Vec<(OutPoint, TxOut)>) -> Self {
-        Self { vouchers: Some(vec![0; outputs.len()]), ..Self::begin(turn, outputs) }
+    /// A check that passes if any of the outputs is unspent. The last few are `spares`, which count only once most
+    /// providers have denied all the others.
+    pub fn of_any(turn: &mut Turn, outputs: Vec<(OutPoint, TxOut)>, spares: usize) -> Self {
+        Self { vouchers: Some(vec![0; outputs.len()]), spares, ..Self::begin(turn, outputs) }
     }
 
     /// A check of whether a buyer has come for an offer. Providers call that gone once its end has passed.
@@ -81,7 +86,7 @@ impl UnspentCheck {
         let outputs = query.outputs.len();
         let body = query::encode(&Query::Outspends(query));
         let providers = ProviderPoll::begin(turn, Service::Wallet, &body, UNSPENT_TIMEOUT);
-        Self { providers, outputs, surplus, vouchers: None, seeks_buyer: false }
+        Self { providers, outputs, surplus, vouchers: None, spares: 0, seeks_buyer: false }
     }
 
     fn collect(&mut self, turn: &mut Turn) {
@@ -93,12 +98,13 @@ impl UnspentCheck {
             let mut unspent = outputs.into_iter().map(|state| {
                 state == Outspend::Unspent || self.seeks_buyer && state == Outspend::Gone
             });
-            let passes = match &mut self.vouchers {
-                Some(vouchers) => unspent.position(|is| is).map(|at| vouchers[at] += 1).is_some(),
-                None => unspent.all(|is| is),
+            let first = match &mut self.vouchers {
+                Some(vouchers) => unspent.position(|is| is).inspect(|at| vouchers[*at] += 1),
+                None => unspent.all(|is| is).then_some(0),
             };
+            let Some(first) = first else { return Some(Finding::Spent) };
             Some(match shortfall {
-                _ if !passes => Finding::Spent,
+                _ if self.spares > 0 && first + self.spares >= self.outputs => Finding::Spare,
                 Some(shortfall) if shortfall > self.surplus => Finding::Underpaid,
                 Some(_) => Finding::Unspent,
                 None => Finding::Unweighed,
@@ -113,11 +119,14 @@ impl UnspentCheck {
     pub fn poll(&mut self, turn: &mut Turn) -> Poll<Verdict> {
         self.collect(turn);
         let ProviderPoll { poll, limit, .. } = &mut self.providers;
-        if poll.meets(Rule::Any(|found| *found == Finding::Unspent)) {
+        let is_denied = poll.meets(Rule::Most(|found| {
+            matches!(found, Finding::Spent | Finding::Underpaid | Finding::Spare)
+        }));
+        if poll.meets(Rule::Any(|found| *found == Finding::Unspent))
+            || is_denied && poll.meets(Rule::Any(|found| *found == Finding::Spare))
+        {
             return Poll::Ready(Verdict::Unspent);
         }
-        let is_denied =
-            poll.meets(Rule::Most(|found| matches!(found, Finding::Spent | Finding::Underpaid)));
         if poll.meets(Rule::Any(|found| *found == Finding::Unweighed)) {
             *limit = (*limit).min(turn.now() + UNSPENT_DOUBT);
         }

@@ -72,6 +72,8 @@ pub enum Habit {
     Misweighing(Option<u64>),
     /// A provider that calls every coin spent.
     Denying,
+    /// A provider that calls the first coin of each question spent.
+    DenyingFirst,
     /// An honest provider that lacks the older blocks too.
     Lacking,
     /// An honest provider that takes this long over a question about coins or swaps.
@@ -397,6 +399,7 @@ impl Floor {
                         return self.put_off(delay, index, Effect::Ask { call, to, service, body });
                     }
                     Habit::Denying => answer.outputs.fill(Outspend::Gone),
+                    Habit::DenyingFirst => answer.outputs[0] = Outspend::Gone,
                     Habit::Garbling => answer.outputs.fill(Outspend::Unspent),
                     Habit::Misweighing(shortfall) if asked.least_fee_rate() > 0 => {
                         answer.shortfall = shortfall
@@ -426,6 +429,7 @@ impl Floor {
                         Habit::Silent
                         | Habit::Misweighing(_)
                         | Habit::Denying
+                        | Habit::DenyingFirst
                         | Habit::Lacking
                         | Habit::Slow(_),
                     ) => {}

@@ -92,6 +92,40 @@ fn a_loser_buys_the_next_offer_or_quote_in_the_same_item_and_its_key_gives_that(
     }
 }
 
+/// The price of a purchase among offers for 8,000 and `second`, and the whole seconds that it takes.
+fn bought(second: u64, is_best_taken: bool, providers: &[Habit], dry_run: bool) -> (i128, u64) {
+    let (mut floor, offers) = floor_with(&[(100, 8_000), (100, second)]);
+    floor.nodes[TAKER].providers = providers.to_vec();
+    if is_best_taken {
+        floor.nodes[RIVAL].trader.place(&mut floor.world, Action::Take(offers[0].clone()));
+    }
+    floor.nodes[TAKER].trading.order(Side::Buy, Order { dry_run, ..hundred_for(9_900) }, None);
+    let began = floor.now;
+    while floor.results.is_empty() {
+        floor.run(seconds(0.1));
+    }
+    let price = floor.results.pop().unwrap().unwrap().price.unwrap();
+    (price.0, (floor.now - began).as_secs())
+}
+
+#[test]
+fn a_hung_provider_holds_up_no_order_whose_offer_is_gone_if_the_next_is_a_near_tie() {
+    let providers = [Habit::Honest, Habit::Honest, Habit::Slow(seconds(60.0))];
+    for dry_run in [false, true] {
+        assert_eq!(bought(8_004, true, &providers, dry_run), (8_004, 0));
+        assert_eq!(bought(8_004, false, &providers, dry_run), (8_000, 0));
+        assert_eq!(bought(8_100, true, &providers, dry_run), (8_100, 3));
+    }
+}
+
+#[test]
+fn quick_liars_move_an_order_only_if_they_are_most_and_only_to_a_near_tie() {
+    let (liar, honest) = (Habit::DenyingFirst, Habit::Slow(seconds(1.5)));
+    assert_eq!(bought(8_004, false, &[liar, honest, honest], false), (8_000, 1));
+    assert_eq!(bought(8_100, false, &[liar, liar, honest], false), (8_000, 1));
+    assert_eq!(bought(8_004, false, &[liar, liar, honest], false), (8_004, 0));
+}
+
 #[test]
 fn a_lost_swap_that_is_mined_after_all_shuts_out_all_that_the_order_signed_since() {
     for has_key in [false, true] {
