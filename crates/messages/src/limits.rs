@@ -28,6 +28,8 @@ pub(crate) const MONITOR_PATIENCE: Duration = Duration::from_millis(100);
 /// The first two grow by what the host may take to get the bytes itself, up to the second limit.
 pub(crate) const HOST_RATE: Rate = Rate { burst: 0, per_second: 100_000 };
 pub(crate) const MAX_PATIENCE: Duration = Duration::from_secs(10);
+/// They grow by only this for a new whole block. The fleet fetches that all at once, so another peer soon has it.
+pub(crate) const NEW_BLOCK_FETCH: Duration = Duration::from_millis(1_250);
 /// Relays are asked again for an object that they lacked after this time, which doubles three times.
 pub(crate) const RELAY_ROUND: Duration = Duration::from_secs(1);
 /// For older objects, a node that has relays turns to providers after a random time between these.

@@ -17,8 +17,9 @@ use super::Situation;
 use super::accounts::Account;
 use crate::limits::{
     BATCH_BYTES, BULK_WAIT, FAILED_FETCH_PAUSES, HOST_RATE, MAX_PATIENCE, MAX_WANTED_NAMES,
-    MONITOR_PATIENCE, RARE_CALLS, RARE_CALLS_TO_OTHER, RARE_CALLS_TO_SIGNER, RAREST_TURNS,
-    RELAY_DIAL_TIME, RELAY_PATIENCE, RELAY_ROUND, RELAY_TRIES, SIGNER_PATIENCE, UNSHOWN_PATIENCE,
+    MONITOR_PATIENCE, NEW_BLOCK_FETCH, RARE_CALLS, RARE_CALLS_TO_OTHER, RARE_CALLS_TO_SIGNER,
+    RAREST_TURNS, RELAY_DIAL_TIME, RELAY_PATIENCE, RELAY_ROUND, RELAY_TRIES, SIGNER_PATIENCE,
+    UNSHOWN_PATIENCE,
 };
 use crate::objects::{Route, Wanted, is_new, usual_bytes};
 use crate::query::{Query, Recipient, Request};
@@ -495,7 +496,11 @@ impl Turn<'_> {
             Recipient::Provider(_) => SIGNER_PATIENCE,
             _ => RELAY_PATIENCE,
         };
-        MAX_PATIENCE.min(least + HOST_RATE.time_for(self.lacking))
+        let is_new_block =
+            matches!(self.name, Name::Block(_)) && is_new(&self.name, self.situation.target);
+        let fetching =
+            if is_new_block { NEW_BLOCK_FETCH } else { HOST_RATE.time_for(self.lacking) };
+        MAX_PATIENCE.min(least + fetching)
     }
 
     /// A swarm that is slow with a block is as slow with its table.

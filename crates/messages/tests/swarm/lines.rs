@@ -57,3 +57,17 @@ fn a_block_that_the_wallet_gives_up_is_withdrawn_unless_a_peer_waits_for_it() {
         assert_eq!(net.nodes[relay].withdrawn - before, usize::from(!peer_waits));
     }
 }
+
+#[test]
+fn a_relay_whose_upstream_is_slow_with_new_blocks_soon_takes_them_from_a_neighbour() {
+    let mut net = Net::new(blocks(20, 20), 1);
+    let (slow, neighbour) = (net.add_relay([]), net.add_relay([to_provider(0)]));
+    net.nodes[slow].conduct = Conduct::Silent;
+    let newest = (net.tip - 2..=net.tip).map(|height| Name::Block(net.block(height)));
+    let wanted = Wanted::new(net.root(0), newest.collect());
+    net.ask(neighbour, Own, wanted.clone());
+    let relay = net.add_relay([to_relay(slow), to_relay(neighbour)]);
+    let (objects, took) = net.ask(relay, Own, wanted);
+    assert_eq!(net.recipients(relay)[0], to_relay(slow));
+    assert!(objects == 3 && took < 2 * SECOND, "{objects} after {took:?}");
+}

@@ -1,5 +1,6 @@
 //! The node's own full line counts against no provider, and the search withdraws what it no longer needs.
 
+use kestrel_index::Name;
 use kestrel_wallet::query::Query;
 
 use super::laggards::restore_beside;
@@ -71,4 +72,15 @@ fn a_whole_block_is_withdrawn_when_the_late_provider_vouches_for_it() {
     pass(&mut line, &world, &mut trader, ALL, 1);
     assert!(is_current(&world, &mut trader));
     assert_eq!((line.whole_blocks(), line.withdrawn), (1, 1));
+}
+
+#[test]
+fn no_block_of_a_short_gap_waits_for_the_reply_that_has_the_others() {
+    let (world, mut trader) = missed(false, 7);
+    let mut line = Line::to([Provider::honest(), Provider::honest(), failing()]);
+    pass(&mut line, &world, &mut trader, ALL, 5);
+    assert!(is_current(&world, &mut trader));
+    let is_block = |name: &&Name| matches!(name, Name::Block(_));
+    let calls = line.relayed.iter().map(|wanted| wanted.names.iter().filter(is_block).count());
+    assert_eq!((line.whole_blocks() >= 7, calls.max()), (true, Some(1)));
 }
