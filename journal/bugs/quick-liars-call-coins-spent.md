@@ -10,4 +10,4 @@ Two of three providers called a maker's coins spent at once. The honest one said
 
 **Fix.** Noes no longer shorten the wait.
 
-**Cost.** While a provider hangs, an order takes 3 s to pass over a row that really is taken, where it took 1 s.
+**Cost.** While a provider hangs, an order takes 3 s to pass over a row that really is taken, where it took 1 s. [A near tie](../tails-after-the-budget.md#an-offer-that-has-just-been-taken) now spares it that wait.
