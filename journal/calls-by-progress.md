@@ -61,6 +61,7 @@ On 100 Mbit/s, six nodes in two alternating runs took 2.6 to 3.0 s and 13.5 to 1
 - **Each part of a snapshot held the replay at first.** A liar could have sent parts for ever and never a piece. Only whole pieces count now, and only while most are true.
 - **We blamed the replay for the slow start on 128 kbit/s.** Holding it from the first call did not cure that. After nine minutes that node had no header beyond the genesis, had made 280 connections, and was receiving long messages. It seems to have been asking for the same headers again and again, and dropping the late ones.
   With late batches of headers kept, three nodes had stored 0.5, 2.2 and 2.5 MB after 252 s, where both earlier ones had nothing. We stopped that run there. So no real run on 128 kbit/s has met the target of 1.3 times the bytes.
+- **One second of the line is too little on a long one.** The ladder had only a round trip of 80 ms, and [at 1.2 s the rate fell to its floor](bugs/long-round-trip-collapses-calls.md).
 - **A window of 0 made a host keep any number of short answers,** and each `More` searched them all. Short answers now always go whole, and long ones have an index.
 
 ## What it costs
@@ -69,4 +70,4 @@ On 100 Mbit/s, six nodes in two alternating runs took 2.6 to 3.0 s and 13.5 to 1
 - An answer that is longer than its first window takes one more round trip. The window is 64 KB for a prompt call. For others it is twice the guess or 64 KB, within a quarter of a second of the line, which is 62 KB until the line is measured.
 - A host may hold 16 MB more, of answers that wait for their callers, for up to 120 s.
 - A host that trickles 2 KB a second keeps a call open for up to four times the guessed length, though the call is late and others are asked. A call with no guess lasts 20 s, and twice the time that the line needs for what comes.
-- A withheld snapshot holds the replay once, for the time of 1.5 MB. If every relay trickles true pieces, the node takes its line for a slow one, and waits for them.
+- A withheld snapshot holds the replay once, for the time of 1.5 MB. If every relay sends true pieces slowly, the node takes its line for a slow one [until the replay's next trial](bugs/snapshot-holds-quicker-replay.md).

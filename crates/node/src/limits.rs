@@ -282,6 +282,8 @@ pub const SNAPSHOT_CALLS_PER_SOURCE: usize = 4;
 pub const SNAPSHOT_STRIKES: u32 = 2;
 /// After this long without progress, a source of pieces is late, and replay gives way to a fetch.
 pub const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(3);
+/// A fetch pauses once for this long, when the replay beside it has become the shorter way.
+pub const SNAPSHOT_YIELDS_FOR: Duration = Duration::from_secs(20);
 /// A node that had no piece to give is left alone this long.
 pub const SNAPSHOT_REST: Duration = Duration::from_secs(2);
 /// The wait after a wrong piece, or after the disk refused one.

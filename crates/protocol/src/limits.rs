@@ -427,6 +427,8 @@ pub const PROMPT_CALL_WINDOW: usize = 64_000;
 pub(crate) const LEAST_CALL_WINDOW: usize = 2 * ANSWER_PART_BYTES;
 /// The calls of one urgency ask for what the line carries in this time, and each keeps its callee busy for as long.
 pub(crate) const CALLS_TIME: Duration = secs(1);
+/// The time is at least so many round trips. With one or less, the calls could never show the line to be quicker.
+pub(crate) const CALLS_ROUND_TRIPS: u32 = 3;
 /// This many calls share that, so that the line does not stand idle for a callee that is silent or slow.
 pub(crate) const CALLS_AT_ONCE: usize = 4;
 /// However patient its service is, a call that is this far behind leaves its room to others.
@@ -440,6 +442,9 @@ pub(crate) const TIMED_ANSWER_BYTES: usize = 16_000;
 pub(crate) const SNAPSHOT_LINE_PARTS: usize = 4;
 pub(crate) const SNAPSHOT_LEAD_BYTES: usize = 1_500_000;
 pub(crate) const SNAPSHOT_CALL_GAP: Duration = ms(200);
+/// The replay may try the line for this long, after waits that grow fourfold within this range.
+pub(crate) const REPLAY_TRIAL: Duration = secs(2);
+pub(crate) const REPLAY_TRIAL_WAITS: [Duration; 2] = [secs(10), secs(160)];
 /// A host keeps the rest of an answer this long for a `More`. Two full blocks take that on the slowest line.
 pub const ANSWER_KEPT_FOR: Duration = secs(120);
 /// Bytes of answers that may wait for the uplink.

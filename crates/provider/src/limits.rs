@@ -47,7 +47,7 @@ pub const CACHED_BLOCKS: usize = 16;
 /// Blocks that are read for one query for objects.
 pub const NAMED_BLOCKS: usize = 16;
 /// How long a submission waits for an ancestor that the full node has taken and does not hold yet, and
-/// how often it is tried meanwhile. A call lasts 20 s.
+/// how often it is tried meanwhile. A caller gives up once its answer is 20 s overdue.
 pub const ANCESTOR_WAIT: Duration = Duration::from_secs(15);
 pub const ANCESTOR_POLL: Duration = Duration::from_millis(500);
 /// Wallets are told the fee rate that should confirm within this many blocks, as of this long ago at most.

@@ -317,6 +317,10 @@ impl Machine {
         if self.monitor.is_some() && peer.is_source() {
             return self.on_monitors_source_connected(id);
         }
+        if !peer.is_source() {
+            let trips = if peer.is_quic() { 1 } else { 2 };
+            self.out.budget.on_round_trip((self.out.now - peer.since) / trips);
+        }
         if peer.kind == Kind::Relay && peer.errand != Errand::Probe {
             self.out.budget.on_handshake(self.out.now, self.out.now - peer.since);
         }

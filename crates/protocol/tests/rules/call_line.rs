@@ -49,6 +49,7 @@ pub struct Line {
     flying: VecDeque<(Duration, Option<usize>, Input)>,
     /// In bytes a second.
     rate: u64,
+    pub round_trip: Duration,
     loss: f64,
     rng: ChaCha8Rng,
     credit: i64,
@@ -97,6 +98,7 @@ impl Line {
             connections: BTreeMap::new(),
             flying: VecDeque::new(),
             rate,
+            round_trip: ROUND_TRIP,
             loss,
             rng: ChaCha8Rng::seed_from_u64(seed),
             credit: 0,
@@ -157,7 +159,7 @@ impl Line {
         self.credit -= (bytes + PACKET_FRAMING) as i64;
         self.carried += bytes + PACKET_FRAMING;
         if self.rng.random_bool(self.loss) {
-            connection.stalled_until = now + ROUND_TRIP;
+            connection.stalled_until = now + self.round_trip;
             return true;
         }
         *left -= bytes;
@@ -178,7 +180,7 @@ impl Line {
     }
 
     fn post(&mut self, to: Option<usize>, input: Input) {
-        self.flying.push_back((self.now + ROUND_TRIP / 2, to, input));
+        self.flying.push_back((self.now + self.round_trip / 2, to, input));
     }
 
     fn give(&mut self, to: Option<usize>, input: Input) {

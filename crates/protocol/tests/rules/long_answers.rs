@@ -29,6 +29,16 @@ struct Outcome {
 
 /// Fetches as the services do: 16 pieces at a time, each of one more host when it is late or fails.
 fn fetch(line: &mut Line, hosts: usize, pieces: usize, limit: Duration) -> Outcome {
+    fetch_on(bulk(PIECE), line, hosts, pieces, limit)
+}
+
+fn fetch_on(
+    terms: Terms,
+    line: &mut Line,
+    hosts: usize,
+    pieces: usize,
+    limit: Duration,
+) -> Outcome {
     let (began, mut turn, mut asked, mut done) = (line.now, 0, 0, 0);
     let mut calls = BTreeMap::new();
     let (mut short, mut short_at, mut slowest_short) = (None, began, Duration::ZERO);
@@ -36,7 +46,7 @@ fn fetch(line: &mut Line, hosts: usize, pieces: usize, limit: Duration) -> Outco
     while done < pieces && line.now < began + limit {
         for piece in again.take().into_iter().chain(asked..pieces.min(done + 16)) {
             turn += 1;
-            calls.insert(line.ask(turn % hosts, PIECE, bulk(PIECE)), piece);
+            calls.insert(line.ask(turn % hosts, PIECE, terms), piece);
             asked = asked.max(piece + 1);
         }
         if short.is_none() && line.now >= short_at + SECOND {
@@ -89,6 +99,22 @@ fn a_fetch_takes_little_more_than_its_line_needs_whatever_the_line_and_the_hosts
         }
     }
     assert!(misses.is_empty(), "{misses:#?}");
+}
+
+#[test]
+fn a_fetch_speeds_up_on_a_quick_line_with_a_long_round_trip() {
+    let trips_taken = [650, 1_200, 2_000].map(Duration::from_millis).map(|round_trip| {
+        let mut line = Line::new(6_250_000, 0.0, &[Honest; 6], 0);
+        line.round_trip = round_trip;
+        // A node has met its relays before it fetches a snapshot.
+        (0..6).for_each(|host| _ = line.ask(host, 500, Terms::SMALL));
+        (0..6).for_each(|_| assert!(line.next_event(10 * round_trip).is_some()));
+        let terms = Terms { bytes: PIECE, urgency: Urgency::Newest, patience: 3 * SECOND };
+        let outcome = fetch_on(terms, &mut line, 6, 100, 100 * round_trip);
+        println!("{round_trip:?}: {outcome:.1?}");
+        outcome.takes.div_duration_f64(round_trip) as u32
+    });
+    assert!(trips_taken.iter().all(|trips| *trips < 30), "{trips_taken:?}");
 }
 
 /// Whether the call was late, whether its answer came whole, and how long it took to end.

@@ -199,6 +199,12 @@ impl Download {
         self.written_bytes
     }
 
+    /// About how much has yet to be stored. It is 0 until the footer has come.
+    pub fn missing_bytes(&self) -> u64 {
+        let length = self.footer.as_ref().map_or(0, |(footer, _)| footer.body().end);
+        (length as u64).saturating_sub(self.written_bytes)
+    }
+
     fn place(&self, piece: Piece) -> Option<Range<usize>> {
         let (footer, bytes) = self.footer.as_ref()?;
         piece.place(footer, footer.sums().end + bytes.len())

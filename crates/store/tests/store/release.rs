@@ -65,8 +65,11 @@ fn a_download_refuses_wrong_pieces_and_ends_with_the_same_bytes() {
         {
             assert!(!download.accept(piece, bad), "{piece:?}");
         }
+        let is_counted = download.missing_bytes() >= good.len() as u64;
+        assert!(is_counted || !matches!(piece, Piece::Body(_)), "{piece:?}");
         assert!(download.accept(piece, good));
     }
+    assert_eq!(download.missing_bytes(), 0);
     assert_eq!(source.piece(Piece::Body(u32::MAX)).unwrap(), None);
     assert_eq!(names(&disk), [pin.file_name()]);
     assert_eq!(disk.map(&pin.file_name()).unwrap(), bytes);

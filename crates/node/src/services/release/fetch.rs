@@ -8,8 +8,9 @@ use kestrel_store::{Disk, Download, Folder, Pin};
 use tokio::time::{sleep, timeout};
 
 use super::pieces::fetch;
+use super::race::is_replay_longer;
 use super::{ledger_falls_below, ledger_height};
-use crate::limits::{MEAN_BUNDLE_BYTES, SNAPSHOT_PATIENCE, SNAPSHOT_REST, SNAPSHOT_RETRY};
+use crate::limits::{SNAPSHOT_PATIENCE, SNAPSHOT_REST, SNAPSHOT_RETRY};
 use crate::{Handle, blocking};
 
 pub async fn keep_whole(handle: Handle, disk: Arc<dyn Disk>, release: Release) {
@@ -56,8 +57,8 @@ async fn wait_until_worthwhile(handle: &Handle, disk: &dyn Disk, release: &Relea
     let mut last_height = None;
     loop {
         let height = ledger_height(handle);
-        let behind = u64::from(release.block.height.saturating_sub(height.unwrap_or(0)));
-        if behind == 0 {
+        let (applied, goal) = (height.unwrap_or(0), release.block.height);
+        if applied >= goal {
             // It is needed only to serve, to fall back on, or to check the ledger against. That is worth
             // a few pieces, or all of them to a node that is to verify it, or whose ledger others rely on or dispute.
             let config = handle.config();
@@ -69,7 +70,8 @@ async fn wait_until_worthwhile(handle: &Handle, disk: &dyn Disk, release: &Relea
                 () = ledger_falls_below(handle, release.block.height) => {}
                 _ = handle.wait_for(|view| view.reason == Reason::LedgerMismatch) => return,
             }
-        } else if !archive && (behind * MEAN_BUNDLE_BYTES > release.bytes || height == last_height)
+        } else if !archive
+            && (is_replay_longer(applied, goal, release.bytes) || height == last_height)
         {
             // Replay is the longer way, or has stalled because nobody holds blocks so old.
             return;

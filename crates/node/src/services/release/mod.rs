@@ -4,6 +4,7 @@
 pub mod audit;
 mod fetch;
 mod pieces;
+mod race;
 mod signatures;
 mod standing;
 mod trust;

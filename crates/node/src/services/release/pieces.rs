@@ -9,11 +9,13 @@ use kestrel_protocol::{Callee, PeerId, ProviderId, Service, Target, Terms, Urgen
 use kestrel_store::{Download, Piece};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::race::{Race, Way};
 use super::{ledger_height, request};
 use crate::limits::{
     SNAPSHOT_CALLS_PER_SOURCE, SNAPSHOT_PATIENCE, SNAPSHOT_REST, SNAPSHOT_RETRY, SNAPSHOT_STRIKES,
+    SNAPSHOT_YIELDS_FOR,
 };
 use crate::{Handle, blocking};
 
@@ -50,8 +52,8 @@ struct Calls {
     words: mpsc::UnboundedSender<(Source, Piece, Word)>,
 }
 
-/// Completes the download, which can bring the ledger to the height of `goal`. While the ledger is below that, the
-/// pieces go before the blocks of its replay. Each refusal in a row doubles a source's rest, up to `longest_rest`.
+/// Completes the download, which can bring the ledger to the height of `goal`. While that is the shorter way, the
+/// pieces go before the blocks of the replay. Each refusal in a row doubles a source's rest, up to `longest_rest`.
 pub async fn fetch(
     handle: &Handle,
     mut download: Download,
@@ -62,6 +64,7 @@ pub async fn fetch(
     let mut calls = Calls { open: BTreeMap::new(), records: BTreeMap::new(), words };
     // False pieces must not keep the replay off the line.
     let mut true_less_false = 0i64;
+    let mut race = Race::new(ledger_height(handle), goal);
     loop {
         let wanted;
         (wanted, download) =
@@ -69,9 +72,15 @@ pub async fn fetch(
         if wanted.is_empty() {
             return Ok(());
         }
-        let is_awaited = ledger_height(handle).is_some_and(|height| height < goal);
-        let urgency =
-            if is_awaited && true_less_false >= 0 { Urgency::Newest } else { Urgency::Bulk };
+        let urgency = match race.judge(ledger_height(handle), download.missing_bytes()) {
+            Way::Pieces if true_less_false >= 0 => Urgency::Newest,
+            Way::Pieces | Way::Both => Urgency::Bulk,
+            Way::Replay => {
+                calls.open.clear();
+                sleep(SNAPSHOT_YIELDS_FOR).await;
+                continue;
+            }
+        };
         calls.ask(handle, &download, &wanted, urgency);
         let rested_at = calls.records.values().filter_map(|record| record.rests_until).min();
         let (source, piece, word) = tokio::select! {

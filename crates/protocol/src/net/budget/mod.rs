@@ -19,9 +19,9 @@ use self::handshakes::Handshakes;
 use self::meter::Meter;
 use crate::PeerId;
 use crate::limits::{
-    BUDGET_TIME, DELIVERY_TIMEOUT, FULL_LINE_BYTES, HEDGE_AFTER, LEAST_PACE, LEAST_PART_BYTES,
-    LEAST_WINDOW_BYTES, OVERLOADED_PATIENCE, SLOW_LINE_RATE, TRICKLE_FACTOR, TURNS_PER_DIAL,
-    TURNS_TO_FLOW,
+    BUDGET_TIME, CALLS_ROUND_TRIPS, CALLS_TIME, DELIVERY_TIMEOUT, FULL_LINE_BYTES, HEDGE_AFTER,
+    LEAST_PACE, LEAST_PART_BYTES, LEAST_WINDOW_BYTES, OVERLOADED_PATIENCE, SLOW_LINE_RATE,
+    TRICKLE_FACTOR, TURNS_PER_DIAL, TURNS_TO_FLOW,
 };
 use crate::timing::Lateness;
 
@@ -59,6 +59,8 @@ pub(crate) struct Budget {
     history_held_until: Duration,
     lateness: Lateness,
     handshakes: Handshakes,
+    /// The least on this line, since a queue lengthens the others.
+    round_trip: Option<Duration>,
 }
 
 impl Budget {
@@ -69,6 +71,11 @@ impl Budget {
 
     pub fn time_for(&self, bytes: usize) -> Duration {
         time_at(self.rate(), bytes)
+    }
+
+    /// Calls keep asked what the line carries in this time.
+    pub fn calls_time(&self) -> Duration {
+        CALLS_TIME.max(self.round_trip.unwrap_or_default() * CALLS_ROUND_TRIPS)
     }
 
     /// Until then, answers are coming at half of the line's rate or more. Asking again would only add to the queue.
@@ -247,6 +254,10 @@ impl Budget {
         }
     }
 
+    pub fn on_round_trip(&mut self, took: Duration) {
+        self.round_trip = Some(self.round_trip.map_or(took, |least| least.min(took)));
+    }
+
     pub fn on_closed(&mut self, peer: PeerId) {
         self.accounts.retain(|(other, _), _| *other != peer);
         self.meter.forget(peer);
@@ -254,7 +265,7 @@ impl Budget {
 
     /// The node is on another line.
     pub fn start_over(&mut self) {
-        (self.meter, self.handshakes) = Default::default();
+        (self.meter, self.handshakes, self.round_trip) = Default::default();
     }
 }
 

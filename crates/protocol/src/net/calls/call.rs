@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use super::MAX_BODY_BYTES;
 use crate::limits::{
-    CALL_HOLDS_ROOM_FOR, CALL_TIMEOUT, CALLS_TIME, GUESS_MARGIN, LEAST_CALL_WINDOW, LEAST_PACE,
-    SLOWEST_LINE, TIMED_ANSWER_BYTES,
+    CALL_HOLDS_ROOM_FOR, CALL_TIMEOUT, GUESS_MARGIN, LEAST_CALL_WINDOW, LEAST_PACE, SLOWEST_LINE,
+    TIMED_ANSWER_BYTES,
 };
 use crate::net::budget::{Budget, time_at};
 use crate::{Callee, PeerId, Service, Terms, Urgency};
@@ -136,8 +136,9 @@ impl Call {
 
     /// How much more is worth asking for now. It goes by the callee's pace so far, so that neither a slow host nor a
     /// line that has yet to be measured gathers a long queue.
-    pub fn wanted(&self, now: Duration) -> usize {
-        let share = CALLS_TIME.div_duration_f64((now - self.sent_at).max(Duration::from_millis(1)));
+    pub fn wanted(&self, now: Duration, budget: &Budget) -> usize {
+        let so_far = (now - self.sent_at).max(Duration::from_millis(1));
+        let share = budget.calls_time().div_duration_f64(so_far);
         let window = ((2.0 * self.received() as f64 * share) as usize).max(LEAST_CALL_WINDOW);
         let unasked = self.length().unwrap_or(0).saturating_sub(self.allowed);
         if self.owed() <= window / 2 { unasked.min(window - self.owed()) } else { 0 }

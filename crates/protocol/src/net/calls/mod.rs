@@ -49,7 +49,7 @@ impl Machine {
                 self.dialler.gate.on_call_timed_out(self.out.now, provider);
             }
         }
-        for id in self.calls.wanting_room(self.out.now) {
+        for id in self.calls.wanting_room(&self.out) {
             let room = self.calls.room_for(&self.out, id);
             let call = &self.calls[id];
             if call.length().is_some() {

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use super::call::{Call, Stage};
 use super::lead::Lead;
 use crate::limits::{
-    CALLS_AT_ONCE, CALLS_TIME, LEAST_CALL_WINDOW, MAX_MESSAGE_BYTES, OPEN_CALLS,
-    PROMPT_CALL_PLACES, PROMPT_CALL_WINDOW, SLOWEST_LINE, SNAPSHOT_CALL_GAP,
+    CALLS_AT_ONCE, LEAST_CALL_WINDOW, MAX_MESSAGE_BYTES, OPEN_CALLS, PROMPT_CALL_PLACES,
+    PROMPT_CALL_WINDOW, SLOWEST_LINE, SNAPSHOT_CALL_GAP,
 };
 use crate::net::budget::{Class, time_at};
 use crate::outbox::Outbox;
@@ -86,9 +86,10 @@ impl Calls {
     }
 
     /// The calls that have a question to send, or more of an answer to ask for.
-    pub(super) fn wanting_room(&self, now: Duration) -> Vec<u64> {
-        let wants =
-            |call: &Call| matches!(call.stage, Stage::Unsent { .. }) || call.wanted(now) > 0;
+    pub(super) fn wanting_room(&self, out: &Outbox) -> Vec<u64> {
+        let wants = |call: &Call| {
+            matches!(call.stage, Stage::Unsent { .. }) || call.wanted(out.now, &out.budget) > 0
+        };
         self.order.iter().copied().filter(|id| wants(&self[*id])).collect()
     }
 
@@ -110,7 +111,7 @@ impl Calls {
                 unbegun += if other.length().is_none() { other.owed() } else { 0 };
             }
         }
-        let whole = (budget.rate() as f64 * CALLS_TIME.as_secs_f64()) as usize;
+        let whole = (budget.rate() as f64 * budget.calls_time().as_secs_f64()) as usize;
         let whole = whole.max(CALLS_AT_ONCE * LEAST_CALL_WINDOW);
         let mut room = whole.saturating_sub(owed);
         if call.terms.urgency == Urgency::Bulk {
@@ -157,7 +158,7 @@ impl Calls {
         let Some(peer) = self.peer_of(id).filter(|_| room > 0) else { return };
         let ahead = self.to(peer).map(Call::owed).sum::<usize>() - self[id].owed();
         let Some(call) = self.open.get_mut(&id) else { return };
-        let up_to = call.allowed + room.min(call.wanted(out.now));
+        let up_to = call.allowed + room.min(call.wanted(out.now, &out.budget));
         call.allow(out.now, up_to, ahead);
         out.send(peer, Message::More { call: id, up_to: up_to as u32 });
         self.report_debt(out, peer);
@@ -251,7 +252,8 @@ impl Calls {
             let bytes = body.as_ref().map_or(0, |piece| piece.len().min(call.terms.bytes));
             lead.on_piece(out.now, &out.budget, bytes);
             // That is renewed if another call is open, or follows at once.
-            out.budget.hold_history(lead.until(&out.budget).min(out.now + SNAPSHOT_CALL_GAP));
+            let until = lead.holds_until(out.now, &out.budget);
+            out.budget.hold_history(until.min(out.now + SNAPSHOT_CALL_GAP));
         }
         if !matches!(call.stage, Stage::Withdrawn) {
             out.event(Event::Answered { call: id, body });
@@ -291,7 +293,7 @@ impl Calls {
     pub(super) fn hold_replay(&mut self, out: &mut Outbox) {
         if self.open.values().any(Call::outruns_replay) {
             let lead = self.lead.get_or_insert(Lead::new(out.now));
-            out.budget.hold_history(lead.until(&out.budget));
+            out.budget.hold_history(lead.holds_until(out.now, &out.budget));
         }
     }
 

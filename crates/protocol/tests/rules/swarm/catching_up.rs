@@ -243,6 +243,27 @@ fn a_replay_asks_for_no_blocks_while_a_snapshot_comes_and_goes_on_when_that_stop
 }
 
 #[test]
+fn a_snapshot_that_seems_to_fill_the_line_lets_the_replay_try_it_now_and_then() {
+    const PIECE: usize = 128 << 10;
+    let mut leaf = Leaf::behind("a40", PROMPT);
+    let ask = |leaf: &mut Leaf, call| {
+        let (to, service, body) = (Callee::Peer(leaf.relays[1]), Service::Snapshot, Bytes::new());
+        let terms = Terms { bytes: PIECE, urgency: Urgency::Newest, patience: Duration::MAX };
+        leaf.give(Input::Command(Command::Ask { call, to, service, body, terms }));
+    };
+    ask(&mut leaf, 0);
+    leaf.hear_holds(0, "a40");
+    let first_request = (1..=15).find(|&second| {
+        ask(&mut leaf, second);
+        let piece = Message::Answer { call: second - 1, body: Some(vec![0; PIECE].into()) };
+        let mut sent = leaf.hear(1, piece);
+        sent.extend(leaf.run_for(Duration::from_secs(1), PROMPT));
+        sent.iter().any(|(_, it)| matches!(it, Message::GetBundle { .. }))
+    });
+    assert!(first_request.is_some_and(|second| second > 8), "{first_request:?}");
+}
+
+#[test]
 fn a_nap_asks_relays_for_blocks_before_their_welcome_and_a_night_does_not() {
     for (signed, asked) in [("a12", 1..12), ("a40", 0..0)] {
         let unstarted = Leaf::unstarted(Role::Leaf, 8);
@@ -331,6 +352,32 @@ fn a_node_that_runs_late_gives_live_relays_half_a_minute_before_it_turns_to_a_pr
         leaf.run_for(Duration::from_secs(15), lateness);
         assert!(leaf.rescues > 0);
     }
+}
+
+#[test]
+#[should_panic(expected = "open bug snapshot-holds-quicker-replay")]
+fn pieces_from_slow_relays_do_not_keep_a_node_from_asking_a_provider_for_a_block_that_they_lack() {
+    const PIECE: usize = 32_000;
+    let [without_pieces, with_pieces] = [0, 2].map(|senders| {
+        let mut leaf = Leaf { are_alive: true, ..Leaf::unstarted(Role::Leaf, 2) };
+        leaf.give(Input::Tick);
+        leaf.run_for(Duration::from_secs(8), PROMPT);
+        leaf.signed = "a1";
+        leaf.hear(0, Message::Tip { tip: leaf.blocks["a1"].id(), headers: Vec::new() });
+        for turn in 0..100 {
+            for relay in 0..senders {
+                let (call, to) = (2 * turn + relay as u64, Callee::Peer(leaf.relays[relay]));
+                let terms = Terms { bytes: PIECE, urgency: Urgency::Bulk, patience: Duration::MAX };
+                let (service, body) = (Service::Snapshot, Bytes::new());
+                leaf.give(Input::Command(Command::Ask { call, to, service, body, terms }));
+                leaf.hear(relay, Message::Answer { call, body: Some(vec![0; PIECE].into()) });
+            }
+            leaf.run_for(Duration::from_millis(200), PROMPT);
+        }
+        leaf.rescues
+    });
+    assert!(without_pieces > 0);
+    assert!(with_pieces > 0, "open bug snapshot-holds-quicker-replay");
 }
 
 #[test]
