@@ -247,9 +247,10 @@ These have seed 1. "Before" is the build with the disputes' fix, or one with the
 | `liars`, small | 20,000 | 1.61 | 1.62 | 2 |
 | `all-wake`, small | 4,000 | 3.92 | 3.41 | 4 |
 | The same | 16,000 | 3.79 | | 4 |
-| `scaled-wake-30` | 1,000, for 200,000 | 1.9 | 2.7 | 10 |
-| The same at three times the scale | 1,000, for 600,000 | 53 | **154** | 60 |
-| `scaled-orders` | 1,000, for 200,000 | All bought, in 4.9 | All, in 8.2 | 15 |
+| `scaled-wake-30` | 1,000, for 200,000 | 1.9 | 2.7, and 2.5 later | 10 |
+| The same at three times the scale | 1,000, for 600,000 | 53 | **154,** and **127** later | 60 |
+| The same, with the monitors' own bytes given back, seeds 1 to 3 | 1,000, for 600,000 | 51, **65, 63** | 49, **81, 70** | 60 |
+| `scaled-orders` | 1,000, for 200,000 | All bought, in 4.9 | All, in 8.2, and 8.0 later | 15 |
 | The same at three times the scale | 1,000, for 600,000 | **8 of 750** bought | **35 of 750** | 99% |
 | `scaled-seven-down` | 1,000, for 200,000 | **No total at all,** and tokens in 24.5 | **25.2** | 25 |
 
@@ -259,9 +260,41 @@ The model scales providers' members too, so its scaled rows can't be compared wi
 - **`liars` grows with the swarm's depth,** from one honest provider. With 20,000 nodes the median has its first slice after 0.44 s, and its last after 1.29. We changed nothing, so 200,000 probably still take 2.1 s.
 - **`all-wake`'s tail is its first three seconds,** when nearly all the relays that providers name are still asleep. A node tries eight in each 0.7 s. Cable's median is 2.3 s then, and 0.6 s after 20 s.
   Providers that drew half of their referrals as the latest to answer of 17 took the p99 from 4.06 to 3.73 s with 4,000 nodes, and from 3.79 to 3.49 with 16,000. [That switch](attempts/storm-switches.patch) was not kept, since relays that register often would be named up to 17 times as much.
-- **Orders fill the providers' lines at the usual scale already.** Each makes 20 calls, and a provider sends 100 Mbit/s at its peak. At three times the scale it is offered 630 Mbit/s, and 40% is lost. The orders that we read failed because no provider said whether their coins were unspent.
-- **A wake at three times the scale waits for its total.** The tokens take 23 s. A provider is offered 720 Mbit/s, and monitors are asked 28 million times, where it was 12 before a lapse ceased to make a total sure. We did not trace it.
+- **Orders fill the providers' lines at the usual scale already.** Each makes 20 calls, and a provider sends 100 Mbit/s at its peak. At three times the scale it is offered 630 Mbit/s, and 40% is lost. The orders that we read failed because no provider said whether their coins were unspent. [That is open](bugs/orders-fill-providers-lines.md).
+- **A wake at three times the scale waits for its total.** The tokens take 23 s. A provider is offered 720 Mbit/s, and monitors are asked 28 million times, where it was 12 before a lapse ceased to make a total sure. [The monitors had lost the chain](#why-the-wake-at-three-times-the-scale-was-slow).
 - **With seven providers down, a block waits for statements.** Before the monitors' roots, the median had its data after 1.3 s and its statements 15.8 s later. A provider's line is offered 400 Mbit/s, against a limit of 70.
+
+### Why the wake at three times the scale was slow
+
+Every wallet got its total at one instant, so all had waited for one root. A monitor's line was full from the first second, with no node asking, because [the lab scales its own traffic too](bugs/scaled-monitors-lose-the-chain.md).
+That did no harm while a lapse of 45 s made a total sure. We tried two changes to the product, and then gave that traffic back with this step:
+
+```toml
+{ at_s = 0, do = "line", monitors = "all", down_mbit = 0.30, up_mbit = 0.28, round_trip_ms = 80 },
+```
+
+It adds the most that a monitor used for itself at the usual scale, while the fleet slept: 136 kbit/s down and 117 up. A monitor uses about half of that between blocks, so callers gain up to a third. These are single runs with seed 1.
+
+| Build | The wake's p99 | Questions for reports | With that step |
+|---|---|---|---|
+| `70e2a9fb`, where a lapse makes a total sure | 51 | 12.0 million | 51 |
+| `416e955d` | **127** | 29.3 million | 49 |
+| A: a monitor also gives each root to its lasting peers | **122** | 22.8 million | 52 |
+| B: in a large fleet, a wallet that lacks only unheard providers asks once in 2 minutes | **132** | 13.5 million | 49 |
+| Both | **142** | 13.8 million | 52 |
+
+[Neither was kept](attempts/monitors-in-a-crowd.patch), since neither shortened the wait. B ends the flood of questions, but a wallet whose relays withhold the roots would wait up to 2 minutes, in place of 14 s.
+
+With that step the median is still 45 s, as it was before. The monitors can't answer a waking fleet of that size, so nodes time the two dead providers by themselves.
+
+**Other seeds miss the target even so, and by more than before.** The tail is in the tokens, and no wallet asked for a root with seed 2. We did not trace it.
+
+| With that step, p99 for seeds 1, 2 and 3 | Tokens | Total |
+|---|---|---|
+| `70e2a9fb` | 19, 31, 29 | 51, **65, 63** |
+| `416e955d` | 21, 44, 40 | 49, **81, 70** |
+
+At the usual scale, `70e2a9fb` takes 2.2 s and `416e955d` 2.5, and both have the tokens in 2.1. So most of the step from 1.9 to 2.7 was the spread of single runs. A block's median did grow, from 1.21 to 1.39 s, and we did not trace that.
 
 ### What the model needs
 
