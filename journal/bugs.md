@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 12 open, 15 fixed in part, 27 no fix possible, 17 not a bug, 1,233 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 16 open, 14 fixed in part, 27 no fix possible, 17 not a bug, 1,237 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -14,7 +14,11 @@ The index of every known bug: 12 open, 15 fixed in part, 27 no fix possible, 17 
 | fast-clock-waits-at-a-first-start | open | [fast-clock-waits-at-a-first-start.md](bugs/fast-clock-waits-at-a-first-start.md) | `crates/protocol/tests/rules/monitors.rs::a_node_whose_clock_is_an_hour_fast_syncs_by_itself_beside_providers_and_monitors_that_agree` is expected to fail. `crates/protocol/tests/rules/age.rs::a_fast_clock_is_cured_at_once_by_its_owner_or_by_being_set` |
 | headers-are-fetched-many-times-on-thin-line | open | [headers-are-fetched-many-times-on-thin-line.md](bugs/headers-are-fetched-many-times-on-thin-line.md) | `lab/model/tests/thin_lines.rs::a_wake_after_nearly_empty_blocks_does_too` |
 | late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail. They show the calls. [A script](attempts/jam-timing.py) shows the stall on real processes |
+| migration-bars-restored-exports | open | [migration-bars-restored-exports.md](bugs/migration-bars-restored-exports.md) | `crates/wallet/tests/trading/reach.rs::a_restored_copy_exports_after_a_migration_that_an_older_release_signed` |
+| orders-fill-providers-lines | open | [orders-fill-providers-lines.md](bugs/orders-fill-providers-lines.md) | none in CI. Run `scaled-orders` in the model with `--nodes 1000 --size full`, as it is and with `scale = 600`. Each takes about 6 minutes |
 | recovery-is-not-relayed-by-default | open | [recovery-is-not-relayed-by-default.md](bugs/recovery-is-not-relayed-by-default.md) | `crates/wallet/tests/trading/fees.rs::a_recovery_fits_the_data_output_that_default_full_nodes_relay` |
+| scaled-monitors-lose-the-chain | open | [scaled-monitors-lose-the-chain.md](bugs/scaled-monitors-lose-the-chain.md) | none in CI, since 300 nodes don't show it. Run `scaled-wake-30` in the model with `scale = 600` and `--nodes 1000 --size full`, which takes 3 minutes |
+| snapshot-holds-quicker-replay | open | [snapshot-holds-quicker-replay.md](bugs/snapshot-holds-quicker-replay.md) | `crates/protocol/tests/rules/swarm/catching_up.rs::pieces_from_slow_relays_do_not_keep_a_node_from_asking_a_provider_for_a_block_that_they_lack` |
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`, and `payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
 | K12 | fixed in part | [K12.md](bugs/K12.md) | `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_has_pruned_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_pruned_provider_exposes_a_false_proof_with_the_bundle_of_any_other`, `crates/protocol/tests/rules/disputes.rs::a_pruned_provider_wins_if_the_backers_withhold_the_block_or_send_other_bytes`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_costs_no_bundle_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof` |
 | copy-replaces-acknowledged-payment | fixed in part | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, `crates/provider/tests/together/keys.rs::a_provider_lets_a_disk_image_replace_no_order_but_lets_the_wallet_bump_its_own` and `tests/market/previews.rs::a_bump_replaces_no_payment_of_another_copy` |
@@ -23,7 +27,6 @@ The index of every known bug: 12 open, 15 fixed in part, 27 no fix possible, 17 
 | ended-offer-stays-in-book | fixed in part | [ended-offer-stays-in-book.md](bugs/ended-offer-stays-in-book.md) | `tests/market/absence.rs::an_offer_leaves_the_book_at_its_end_while_its_seller_is_off` |
 | first-lap-restore-repeats-invoice | fixed in part | [first-lap-restore-repeats-invoice.md](bugs/first-lap-restore-repeats-invoice.md) | `crates/wallet/tests/trading/addresses.rs::every_known_copy_refuses_until_it_is_told_where_to_resume` |
 | lone-fast-provider-ages-new-block | fixed in part | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::two_fast_providers_that_are_left_alone_age_no_later_block` |
-| migration-bars-restored-exports | fixed in part | [migration-bars-restored-exports.md](bugs/migration-bars-restored-exports.md) | `crates/wallet/tests/trading/reach.rs::a_restored_copy_that_cannot_find_a_migrations_input_lists_a_receipt_and_exports` |
 | older-blocks-wait-for-monitors | fixed in part | [older-blocks-wait-for-monitors.md](bugs/older-blocks-wait-for-monitors.md) | `crates/wallet/tests/trading/figures/older.rs::a_provider_that_never_indexes_the_older_blocks_holds_only_the_total` |
 | restored-locked-wallet-loses-cancellation | fixed in part | [restored-locked-wallet-loses-cancellation.md](bugs/restored-locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/reserves.rs::a_restored_wallet_that_has_locked_ends_an_offer_whose_cancellation_a_fork_has_undone` |
 | split-hides-agreed-tip | fixed in part | [split-hides-agreed-tip.md](bugs/split-hides-agreed-tip.md) | `crates/protocol/tests/rules/unproven.rs::liars_that_name_the_honest_tip_until_a_split_do_not_hide_it` |
@@ -539,6 +542,7 @@ The index of every known bug: 12 open, 15 fixed in part, 27 no fix possible, 17 
 | index-rebuild-sends-wallets-for-blocks | fixed | [index-rebuild-sends-wallets-for-blocks.md](bugs/index-rebuild-sends-wallets-for-blocks.md) | `crates/wallet/tests/trading/figures/rebuilding.rs::a_slow_build_has_no_night_read_whole` |
 | init-without-snapshot-keeps-old-one | fixed | [init-without-snapshot-keeps-old-one.md](bugs/init-without-snapshot-keeps-old-one.md) | `tests/operator/init.rs::a_network_file_with_no_snapshot_beside_it_unties_a_provider_from_the_last_one` |
 | install-renames-over-a-mapped-file | fixed | [install-renames-over-a-mapped-file.md](bugs/install-renames-over-a-mapped-file.md) | `crates/store/tests/store/release.rs::writing_over_the_shipped_file_leaves_the_installed_release_alone` |
+| invalid-blocks-root-masks-monitors-true-root | fixed | [invalid-blocks-root-masks-monitors-true-root.md](bugs/invalid-blocks-root-masks-monitors-true-root.md) | `crates/protocol/tests/rules/monitors_roots.rs::roots_of_invalid_blocks_above_the_target_hide_none_of_its_own` |
 | invalidated-branch-hides-dead-ancestor | fixed | [invalidated-branch-hides-dead-ancestor.md](bugs/invalidated-branch-hides-dead-ancestor.md) | `tests/launch/replies.rs::a_branch_that_an_operator_has_invalidated_is_named_and_read_like_any_abandoned_one` |
 | ipv4-taker-cannot-reach-maker | fixed | [ipv4-taker-cannot-reach-maker.md](bugs/ipv4-taker-cannot-reach-maker.md) | `crates/market/tests/market/trading/faults/hosts.rs::a_taker_with_either_ip_version_reaches_a_maker_whose_hosts_have_both`, `crates/node/src/net/dial/mod.rs::the_ip_versions_take_turns` |
 | issuers-first-fill-has-no-tag | fixed | [issuers-first-fill-has-no-tag.md](bugs/issuers-first-fill-has-no-tag.md) | `crates/wallet/tests/trading/claims.rs::the_words_refuse_the_key_of_a_quote_that_sold_from_the_genesis_transaction`, `crates/wallet/tests/trading/preview_keys.rs::a_key_that_names_no_coin_is_carried_out_only_by_its_run` |
@@ -628,6 +632,7 @@ The index of every known bug: 12 open, 15 fixed in part, 27 no fix possible, 17 
 | long-head-passes | fixed | [long-head-passes.md](bugs/long-head-passes.md) | `tests/market/limits.rs::a_head_past_the_limit_and_a_path_that_is_no_text_are_refused_as_documented` |
 | long-label-stops-import | fixed | [long-label-stops-import.md](bugs/long-label-stops-import.md) | `crates/wallet/tests/trading/labels.rs::an_import_shortens_a_long_label_and_joins_those_of_one_subject` |
 | long-outage-restarts-a-round-too-soon | fixed | [long-outage-restarts-a-round-too-soon.md](bugs/long-outage-restarts-a-round-too-soon.md) | `crates/protocol/tests/rules/outages.rs::an_outage_in_which_nobody_is_heard_may_last_longer_than_a_firewall_is_believed` |
+| long-round-trip-collapses-calls | fixed | [long-round-trip-collapses-calls.md](bugs/long-round-trip-collapses-calls.md) | `crates/protocol/tests/rules/long_answers.rs::a_fetch_speeds_up_on_a_quick_line_with_a_long_round_trip` |
 | long-search-can-excuse-honest-provider | fixed | [long-search-can-excuse-honest-provider.md](bugs/long-search-can-excuse-honest-provider.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::coin_stays_unknown_while_the_honest_provider_fails_and_liars_give_no_block`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_answers_no_call_keeps_its_say`, `crates/wallet/tests/trading/figures/unhelpful.rs::monitors_that_can_reach_a_provider_leave_it_its_say_in_a_wallet_that_cannot`, `crates/wallet/tests/trading/figures/unhelpful.rs::an_overdue_provider_keeps_its_say_through_a_restart_that_costs_it_its_root`, `crates/wallet/tests/trading/figures/pruned.rs::coin_waits_for_a_slow_provider_whose_blocks_most_others_claim_to_have_pruned` |
 | loser-buys-nothing | fixed | [loser-buys-nothing.md](bugs/loser-buys-nothing.md) | `crates/market/tests/market/trading/losers.rs::a_loser_buys_the_next_offer_or_quote_in_the_same_item_and_its_key_gives_that`, `crates/market/tests/market/trading/losers.rs::a_loser_keeps_to_its_limit_its_fees_and_its_preview_and_says_that_it_has_lost` |
 | losing-batch-reads-unpaid | fixed | [losing-batch-reads-unpaid.md](bugs/losing-batch-reads-unpaid.md) | `crates/wallet/tests/trading/batches.rs::the_copy_whose_chain_lost_does_not_call_paid_payees_unpaid` |
@@ -645,6 +650,7 @@ The index of every known bug: 12 open, 15 fixed in part, 27 no fix possible, 17 
 | lying-pieces-test-fails-by-chance | fixed | [lying-pieces-test-fails-by-chance.md](bugs/lying-pieces-test-fails-by-chance.md) | `crates/provider/tests/together/release/fetching.rs::a_node_whose_only_provider_lies_about_pieces_gets_the_snapshot_from_a_relay` |
 | macos-backup-to-share-fails | fixed | [macos-backup-to-share-fails.md](bugs/macos-backup-to-share-fails.md) | `crates/os/src/unix.rs::a_sync_that_is_not_supported_is_tried_plainly_and_one_that_failed_is_not` |
 | macos-cannot-punch | fixed | [macos-cannot-punch.md](bugs/macos-cannot-punch.md) | `crates/node/src/net/udp.rs::a_punch_needs_only_one_of_the_hop_limits` |
+| made-up-block-outruns-monitors-veto | fixed | [made-up-block-outruns-monitors-veto.md](bugs/made-up-block-outruns-monitors-veto.md) | `crates/protocol/tests/rules/monitors_roots.rs::two_monitors_cannot_outrun_the_thirds_veto_with_a_block_above_the_target` |
 | made-up-coin-passes-unspent-check | fixed | [made-up-coin-passes-unspent-check.md](bugs/made-up-coin-passes-unspent-check.md) | `crates/market/tests/market/trading/faults/silence.rs::nobody_signs_for_coins_that_no_provider_vouches_for` |
 | made-up-proofs-fill-memory | fixed | [made-up-proofs-fill-memory.md](bugs/made-up-proofs-fill-memory.md) | `crates/wallet/tests/trading/figures/costs.rs::proofs_under_made_up_headers_take_a_few_megabytes_in_a_catch_up_and_fewer_in_the_next` |
 | made-up-tags-stop-merges | fixed | [made-up-tags-stop-merges.md](bugs/made-up-tags-stop-merges.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
@@ -686,6 +692,7 @@ The index of every known bug: 12 open, 15 fixed in part, 27 no fix possible, 17 
 | new-wallet-misses-blocks | fixed | [new-wallet-misses-blocks.md](bugs/new-wallet-misses-blocks.md) | `crates/provider/tests/together/wallet.rs::a_wallet_that_is_made_while_blocks_arrive_waits_for_no_search` |
 | new-wallet-skips-blocks-of-catch-up | fixed | [new-wallet-skips-blocks-of-catch-up.md](bugs/new-wallet-skips-blocks-of-catch-up.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_that_is_made_before_its_first_sync_finds_what_its_words_were_paid_meanwhile`, `crates/wallet/tests/trading/figures/totals.rs::a_wallet_whose_first_blocks_the_last_release_skipped_mends_itself_once` |
 | newcomer-has-the-chain-read-whole | fixed | [newcomer-has-the-chain-read-whole.md](bugs/newcomer-has-the-chain-read-whole.md) | `crates/wallet/tests/trading/figures/long_gaps.rs::a_provider_that_joins_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/liars.rs::no_provider_holds_the_coin_total_of_a_wallet_with_a_long_search` |
+| newcomer-leaves-liars-total-sure | fixed | [newcomer-leaves-liars-total-sure.md](bugs/newcomer-leaves-liars-total-sure.md) | `crates/wallet/tests/trading/figures/newcomers.rs::what_liars_vouched_for_is_not_sure_beside_a_newcomer_that_is_down_or_pruned` |
 | news-hides-undone-sale | fixed | [news-hides-undone-sale.md](bugs/news-hides-undone-sale.md) | `crates/wallet/tests/trading/news.rs::a_sale_that_a_fork_undoes_is_told_whoever_has_cancelled` |
 | news-never-names-deposit | fixed | [news-never-names-deposit.md](bugs/news-never-names-deposit.md) | `crates/wallet/tests/trading/news.rs::a_deposit_is_named_once_though_a_fork_has_it_searched_again` |
 | next-release-damages-running-node | fixed | [next-release-damages-running-node.md](bugs/next-release-damages-running-node.md) | `crates/store/tests/store/release.rs::writing_over_the_shipped_file_leaves_the_installed_release_alone` |

@@ -28,7 +28,8 @@ pub struct Situation {
     /// A root that two monitors have each computed from the blocks themselves, and that no third disputes.
     pub monitors_root: Option<Root>,
     /// The same, but relays may have kept the third's word back. It stands in only for providers that are no
-    /// longer waited for: those that have lapsed, are stuck, or have pruned the blocks.
+    /// longer waited for: those that have lapsed, are stuck, or have pruned the blocks. Most of the roster must
+    /// have signed it too.
     pub relayed_root: Option<Root>,
 }
 

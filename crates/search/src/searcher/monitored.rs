@@ -7,6 +7,8 @@
 
 use std::ops::RangeInclusive;
 
+use kestrel_index::Root;
+
 use super::Searcher;
 use super::job::{Job, Word};
 use super::turn::Turn;
@@ -56,14 +58,14 @@ impl Searcher {
         lowest: u32,
         turn: &mut Turn,
     ) -> bool {
-        let has_next = |root: &kestrel_index::Root| root.heights().contains(heights.start());
-        let root = match word {
-            Word::ForLapsed => turn.situation.relayed_root,
-            _ => turn.situation.monitors_root,
-        };
+        let has_next = |root: &Root| root.heights().contains(heights.start());
+        let signers = |root| turn.providers().filter(move |it| it.roots.contains(&root));
+        // The third monitor's word reaches the swarm through providers, so a minority could keep it back.
+        let is_most = |root: &Root| 2 * signers(*root).count() > turn.providers().count();
+        let relayed = turn.situation.relayed_root.filter(|_| matches!(word, Word::ForLapsed));
+        let root = relayed.filter(is_most).or(turn.situation.monitors_root);
         let Some(root) = root.filter(has_next) else { return false };
-        let signers = turn.providers().filter(|it| it.roots.contains(&root));
-        let signers = Vec::from_iter(signers.map(|it| it.key));
+        let signers = Vec::from_iter(signers(root).map(|it| it.key));
         // Monitors open no tables, and their word adds nothing to a signer's allowance.
         if signers.is_empty() {
             return false;

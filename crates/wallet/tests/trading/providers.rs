@@ -237,6 +237,10 @@ pub struct Line {
     pub has_monitors: bool,
     /// What they report as their own root, in place of the true one.
     pub false_monitors_root: Option<Root>,
+    /// A third monitor has another root, which only a question to it shows.
+    pub is_veto_withheld: bool,
+    /// Relays bring all three monitors' signatures, and not just two.
+    pub is_unanimous: bool,
     /// The root in their last reports, and when the node asked for those.
     reported_root: Option<(Duration, Option<Root>)>,
     /// Of the node's release.
@@ -362,13 +366,15 @@ impl Line {
                 && it.unproved_since.is_some_and(|since| now >= since + SILENCE),
             is_convicted: false,
         };
+        let relayed_root = self.false_monitors_root.or(world.root(1)).filter(|_| self.has_monitors);
+        let reported = self.reported_root.and_then(|(_, root)| root);
         Situation {
             now,
             full_line_time: self.full_until.min(now).saturating_sub(self.full_from),
             attended_at: now,
             pin: self.pin,
-            monitors_root: self.reported_root.and_then(|(_, root)| root),
-            relayed_root: self.false_monitors_root.or(world.root(1)).filter(|_| self.has_monitors),
+            monitors_root: relayed_root.filter(|_| self.is_unanimous).or(reported),
+            relayed_root,
             online_since: self.online_since,
             is_metered: self.is_metered,
             target: world.shown().block().height,
@@ -406,7 +412,8 @@ impl Line {
         }
         let is_due = self.reported_root.is_none_or(|(at, _)| self.now >= at + INQUIRY_PAUSE);
         if self.has_monitors && is_due && !self.searcher.doubted().is_empty() {
-            self.reported_root = Some((self.now, self.false_monitors_root.or(world.root(1))));
+            let root = self.false_monitors_root.or(world.root(1));
+            self.reported_root = Some((self.now, root.filter(|_| !self.is_veto_withheld)));
         }
     }
 

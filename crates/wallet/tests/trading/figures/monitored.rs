@@ -9,6 +9,7 @@ use super::{
 use crate::providers::{Line, Provider};
 use crate::reach::is_coin_right;
 use crate::trader::Trader;
+use crate::truth::Truth;
 use crate::world::World;
 
 #[test]
@@ -72,6 +73,19 @@ fn lying_monitors_hide_nothing_in_a_short_gap_or_from_a_slow_provider_whose_root
         line.is_metered = true;
         pass(&mut line, &world, &mut trader, ALL, 120);
         assert!(is_current(&world, &mut trader), "{blocks}");
+    }
+}
+
+#[test]
+fn a_minority_that_withholds_the_third_monitors_root_hides_nothing() {
+    let (world, mut trader, mut line) = among_lying_monitors(20, failing());
+    (line.providers[1], line.is_veto_withheld) = (failing(), true);
+    for _ in 0..90 {
+        line.providers[0].heard_at = Some(line.now);
+        line.run((&world, &world.shown()), &mut trader.wallet, SECOND, |_| {});
+        let coin = trader.balance(&world).coin;
+        let held = Truth::of(&world, &trader).holdings(coin.block.height).1;
+        assert!(coin.total.is_none_or(|it| it == held));
     }
 }
 
@@ -161,17 +175,22 @@ fn liars_hide_nothing_beside_true_monitors_while_the_honest_provider_is_down() {
 
 #[test]
 fn each_block_is_sure_at_once_beside_lapsed_providers_and_asks_nothing_of_monitors() {
-    let (mut world, mut trader) = missed(false, 20);
-    let mut line = Line::to([Provider::honest(), failing(), failing()]).monitored();
-    pass(&mut line, &world, &mut trader, &[0], 46);
-    for _ in 0..20 {
-        world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
-        world.mine(1);
-        trader.skip(&world);
-        pass(&mut line, &world, &mut trader, &[0], 1);
-        assert!(is_current(&world, &mut trader));
+    for (second, heard, is_unanimous) in
+        [(failing(), &[0][..], true), (Provider::honest(), &[0, 1], false)]
+    {
+        let (mut world, mut trader) = missed(false, 20);
+        let mut line = Line::to([Provider::honest(), second, failing()]).monitored();
+        line.is_unanimous = is_unanimous;
+        pass(&mut line, &world, &mut trader, heard, 46);
+        for _ in 0..20 {
+            world.pay(&trader.wallet.receive(false).coin_script, 5_000, 0);
+            world.mine(1);
+            trader.skip(&world);
+            pass(&mut line, &world, &mut trader, heard, 1);
+            assert!(is_current(&world, &mut trader));
+        }
+        assert!(line.whole_blocks() == 0 && line.providers.iter().all(|it| !it.is_doubted));
     }
-    assert!(line.whole_blocks() == 0 && line.providers.iter().all(|it| !it.is_doubted));
 }
 
 #[test]
