@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 16 open, 14 fixed in part, 27 no fix possible, 17 not a bug, 1,237 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 16 open, 14 fixed in part, 27 no fix possible, 17 not a bug, 1,238 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -15,7 +15,7 @@ The index of every known bug: 16 open, 14 fixed in part, 27 no fix possible, 17 
 | headers-are-fetched-many-times-on-thin-line | open | [headers-are-fetched-many-times-on-thin-line.md](bugs/headers-are-fetched-many-times-on-thin-line.md) | `lab/model/tests/thin_lines.rs::a_wake_after_nearly_empty_blocks_does_too` |
 | late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail. They show the calls. [A script](attempts/jam-timing.py) shows the stall on real processes |
 | migration-bars-restored-exports | open | [migration-bars-restored-exports.md](bugs/migration-bars-restored-exports.md) | `crates/wallet/tests/trading/reach.rs::a_restored_copy_exports_after_a_migration_that_an_older_release_signed` |
-| orders-fill-providers-lines | open | [orders-fill-providers-lines.md](bugs/orders-fill-providers-lines.md) | none in CI. Run `scaled-orders` in the model with `--nodes 1000 --size full`, as it is and with `scale = 600`. Each takes about 6 minutes |
+| orders-fill-providers-lines | open | [orders-fill-providers-lines.md](bugs/orders-fill-providers-lines.md) | `lab/model/tests/overload.rs::orders_are_bought_at_three_times_the_fleets_rate` is expected to fail |
 | recovery-is-not-relayed-by-default | open | [recovery-is-not-relayed-by-default.md](bugs/recovery-is-not-relayed-by-default.md) | `crates/wallet/tests/trading/fees.rs::a_recovery_fits_the_data_output_that_default_full_nodes_relay` |
 | scaled-monitors-lose-the-chain | open | [scaled-monitors-lose-the-chain.md](bugs/scaled-monitors-lose-the-chain.md) | none in CI, since 300 nodes don't show it. Run `scaled-wake-30` in the model with `scale = 600` and `--nodes 1000 --size full`, which takes 3 minutes |
 | snapshot-holds-quicker-replay | open | [snapshot-holds-quicker-replay.md](bugs/snapshot-holds-quicker-replay.md) | `crates/protocol/tests/rules/swarm/catching_up.rs::pieces_from_slow_relays_do_not_keep_a_node_from_asking_a_provider_for_a_block_that_they_lack` |
@@ -666,6 +666,7 @@ The index of every known bug: 16 open, 14 fixed in part, 27 no fix possible, 17 
 | mined-deposit-is-final-but-not-worth-its-fee | fixed | [mined-deposit-is-final-but-not-worth-its-fee.md](bugs/mined-deposit-is-final-but-not-worth-its-fee.md) | `crates/wallet/tests/trading/feed.rs::a_mining_reward_is_final_once_a_sweep_can_move_it` |
 | mined-deposit-reads-conflicted-with-no-fork | fixed | [mined-deposit-reads-conflicted-with-no-fork.md](bugs/mined-deposit-reads-conflicted-with-no-fork.md) | `crates/wallet/tests/trading/news.rs::a_step_back_fails_no_reward_and_makes_no_news_until_another_block_takes_its_place` |
 | miner-frames-honest-objector | fixed | [miner-frames-honest-objector.md](bugs/miner-frames-honest-objector.md) | `crates/protocol/tests/rules/false_dissents.rs::totals_wait_for_a_provider_whose_two_true_rejections_a_miner_has_outweighed` |
+| minority-withholds-monitors-veto | fixed | [minority-withholds-monitors-veto.md](bugs/minority-withholds-monitors-veto.md) | `crates/wallet/tests/trading/figures/monitored.rs::a_minority_that_withholds_the_third_monitors_root_hides_nothing` |
 | mismatch-outlives-its-branch | fixed | [mismatch-outlives-its-branch.md](bugs/mismatch-outlives-its-branch.md) | `crates/protocol/tests/rules/recovery.rs::a_mismatch_ends_when_a_provider_agrees_on_a_shorter_branch` |
 | missed-rival-leaves-deposit-open | fixed | [missed-rival-leaves-deposit-open.md](bugs/missed-rival-leaves-deposit-open.md) | `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_though_the_rival_of_its_deposits_parent_lies_far_below_the_deposit`, `crates/wallet/tests/trading/ancestors.rs::a_payment_ends_once_a_second_fork_has_replaced_the_grandparent_of_its_deposit` |
 | mistyped-earlier-pin-reads-revoked | fixed | [mistyped-earlier-pin-reads-revoked.md](bugs/mistyped-earlier-pin-reads-revoked.md) | `tests/snapshot.rs::revoke_takes_an_earlier_pin_only_as_it_was_pinned` |

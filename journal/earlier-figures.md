@@ -864,3 +864,91 @@ These are milliseconds of CPU time, as means over 40 real nodes in the home worl
 | A start, 32 blocks behind | | 340–364 | 435–441 | **0.77–0.83** | 0.5 |
 
 [A node's packets and wake-ups](wake-ups.md#a-second-pass) bound these, and both follow from its number of peers. Its private memory was 9.0–9.1 MB (8.5–8.6 in 0.4.0), against a target of 12.
+
+## Release 0.7.0
+
+These parts of that page have since been measured again.
+
+### One trader
+
+These are three runs of each version, in turns, with 100 real nodes on 14 cores of an AMD EPYC, and `--size small --proofs off`. The journal has [the scenarios and every run](figures.md#the-figures-of-070). The machine's host disturbed one pair of runs, in which every wait of 0.7.0 is void.
+They are in [the home world](../docs/lab/README.md#homes), which has uneven lines that lose packets, routers in front of most laptops, and a wallet in every node. A nap is 10 blocks, and in the reorganisation seven blocks replace six.
+
+| On a good day | Target | 0.7.0 | 0.6.0 |
+|---|---|---|---|
+| An awake node, until it has bought | 0.7 | **0.55–0.82**, two void | 1.6–3.1 |
+| A nap, until it has bought | 2.4 | **2.7–2.9** | 4.2–5.0 |
+| A nap, on cable | 1.0 | **1.3–1.5** | 1.4–2.0 |
+| A nap, on a mobile line | 1.9 | **2.6–2.7** | 2.6–3.7 |
+| A mean block | 0.8, and no slower | **0.68–1.1** | 0.72–1.5 |
+| A reorganisation | 1.3, and no slower | **1.8–2.6**, void | 1.5–3.2 |
+
+On the bad day six of the 14 providers fail: two stop, one hangs, one is 2 s slow, and two lie.
+
+| On a bad day | Target | 0.7.0 | 0.6.0 |
+|---|---|---|---|
+| An awake node, until it has bought | 0.9 | 0.56–0.79 | 4.9–6.6 |
+| A nap, until it has bought | 3.6 | **3.0–4.0** | 8.1–8.5 |
+| A nap | 4.5 | 2.8–3.8 | 4.5–6.5 |
+| The first block after the providers fail | 3 | **3.3–4.7**, void | 38–39 |
+| A later block | 3.5 | 2.3 | 2.2–3.2 |
+| A reorganisation | 4 | 2.4, void | 2.4–3.8 |
+
+The good day's mean block and the bad day's purchase after a nap missed their targets only in the disturbed run. In the other two pairs, the good day's reorganisation was **16 and 37% slower** than in 0.6.0. The journal says [what holds a nap back](naps.md#what-stands-in-the-way).
+Part of the gain in buying after a nap is that the lab's buyer now asks for its preview at the wake, as the command does.
+
+The same sitting played two scenarios of the *standard world*, where every line is 100/20 Mbit/s and 80 ms with no loss. They may be at most 10% slower than in 0.6.0.
+
+| Scenario | Target | 0.7.0 | 0.6.0 | Ratio for each seed |
+|---|---|---|---|---|
+| `mean-block` | 1.5 | 0.41–0.61 | 0.43–0.44 | 0.93, 1.05, and **1.42** when disturbed |
+| `reorg-storm` | 3 | 0.93–1.1 | 1.0–1.5 | 0.79–0.92 |
+
+### On many machines
+
+[`home-fleet` ran once with 200,000 real nodes](scale.md#with-datagrams-and-tables), on 256 virtual machines with up to 108 nodes to a core, at the small size, without proofs and on an earlier build. One provider was dead, one hung, one was frozen and one lied. Every wait is void.
+
+| What | Result |
+|---|---|
+| Safety | All 18,742,989 balances were right |
+| [Promise 2](../docs/promises.md#2-a-node-is-current-or-says-that-it-is-not) | **Broken:** nodes were unsynced for over 120 s 191,553 times, and 48 said that they were synced at a stale block. [The likely cause of that](bugs/jammed-node-stays-synced-too-long.md) is fixed |
+| Starts, at 531 a second | 9.5 s. Honest providers were offered a mean of at most 7 Mbit/s |
+| A full block | **197 s.** Nine nodes in ten stopped being synced |
+| Purchases during the jam | **262 of 2,000** bought |
+| Ten minutes after that block | 97% of the crowded nodes were synced again |
+
+The machines' own links probably set the jam off, since they lost about a fifth of the packets at the full block. Kestrel kept it going: a node that hears no provider through its relays calls all 14, and nothing bounds that across a fleet.
+With 5,400 nodes on equally crowded machines, the same scenario kept every promise.
+[A later build](scale.md#the-jam-on-nine-machines) still jams: 1,728 real nodes that stood for the fleet, on capped links that lost a fifth of their packets for three minutes, were unsynced for over 120 s **340 times**. None gave a wrong or stale answer, and all were synced 50 s after the loss ended.
+
+### A scaled fleet
+
+In [a scaled fleet](../docs/lab/README.md#a-scaled-fleet), 220 real nodes load the providers as 200,000 would, and four providers are bad. These are [single runs](turns.md#the-targets) on six cores of a busy machine, also from before that sooner dial.
+**Much of the gain over 0.6.0 may be the lab's,** which no longer multiplies the traffic of a provider's few lasting connections.
+
+| Scenario | Target | 0.7.0 | 0.6.0 |
+|---|---|---|---|
+| `scaled-wake`: all wake within a minute, after 10 blocks | 5 | [3.1, void, on an earlier build](full-line.md#the-fleets-targets). **8.5** before the lab's change | 78 |
+| `scaled-wake-30`: the same after 30 | 10 | 8.3 | 304 |
+| `scaled-orders`: 1,250 orders a second | 99% bought, in 15 | All 165, in 4.0, void | One in six failed |
+| A block during those last two | 3 | 1.1 and 1.5, void | 20–120 |
+| `scaled-reorg`: 6 blocks, and 20 | 2 and 5 | 1.7 and 2.9, void | 18–35 for 20 |
+| `scaled-seven-down`: a block | 25, with no line over 70% | **28.5, and 80%** | 30 to over 50 |
+
+At [three times that load](turns.md#three-times-the-fleet) every promise held, and all waits were void. The wake after 30 blocks took **99 s** against a target of 60, and **88 of 165** orders failed. With seven providers down, **one wait never ended**.
+
+### Modelled crowds
+
+These are [single modelled runs](large-model-runs.md#the-wake-and-the-liars-at-200000), and every promise held in each. Three figures are for cable, DSL and mobile lines. The targets are for 200,000 nodes, and waits grow with the fleet.
+
+| Scenario | Nodes, and `--size` | Target | 0.7.0 |
+|---|---|---|---|
+| `storm-reorg`: a reorganisation on a bad day | 200,000, full | 2 | **2.3.** The first two blocks after a provider began to dissent took **65** |
+| `all-wake`: all wake from a nap within a minute | 200,000, small | 5 | **5.6** |
+| `liars`: a block that one honest provider serves | 200,000, small | 2 | **2.1** |
+| `storm-wake`: nine hours asleep, on a bad day | 40,000, full | 2.8, 4.6, 11 | **3.2, 5.5, 12.1** |
+| `home-burst`: a nap, at 1,100 arrivals a second | 25,000, full | 4 | 3.1 |
+| `storm-release`: all start from a day-old release | 5,000, small | 12, 15, 30 | **36, 31, 151** |
+
+In `all-wake` a provider sent **464** copies of a block, against a limit of 20. In `storm-release`, one node in a hundred [catches up twice](bugs/disputes-rush-at-each-block.md), and [the rest](home-storm.md#what-stands-in-the-way-at-5000-nodes) take 25, 26 and 39 s.
+By calculation, the model needs **9, 16 and 50** minutes on 32 cores for `storm-reorg`, `home-burst` and `storm-release` at full size. The targets are 5, 9 and 20. That run of `storm-reorg` took 4.5 core-hours, and 37 minutes on a busy machine.

@@ -215,11 +215,21 @@ Lines:
 - On a fast line, a provider's word that is over a second late still makes every wallet in use ask for the whole block.
 - An honest answer of over four times the caller's guess can be taken for late on a thin line, and fetched twice. A monitor's 45 s for an opening run on while its own line is full.
 - A slow line that drops packets and has no queue still turns to TCP for 2 minutes. A throttle on UDP's uplink alone is no longer noticed.
+- Calls go by the least round trip to any host, so one near host should limit hosts that are over 1 s away to about 30 KB a second. With a round trip of 1.2 s a new node syncs in 48 to 60 s, against 37 to 43 before the budget, and one of eight carried 48 MB for a snapshot of 12.7.
+- When all relays slowed late in a catch-up, it took 55 s against 17 to 42, in one run. A call that times out before its first part sends no `Withdraw`.
 - TCP's time-out of 1 s has no test in CI, and was not tried on longer round trips.
 
 Wakes and crowds:
 
 - A wake within seconds of a provider's hang waits the round's 9 s.
 - Nodes dial again, within one catch-up, a relay that has just had no place for them. In `all-wake`, providers name sleeping relays.
-- An order makes 20 calls, which fills providers' lines at 1,250 orders a second.
+- In the modelled scaled fleet, a block's median went from 1.21 to 1.39 s. At three times that fleet, the tokens' p99 after a wake went from 19, 31 and 29 s to 21, 44 and 40. Neither is traced.
+- The model's buyer orders only once its node is ready, so no modelled figure has the early shortlists.
+- A start without UDP dials the last twelve providers only after 0.49 s, which sets `day-mix`'s p99. A taken offer with no near tie still waits 3 s for a hung provider.
 - Relays' offer of the bundles before their first proven run was tried only in the model.
+
+Checks:
+
+- `trading-unsaved-cancellation.patch` now ends `cancel-crashes` with "the history has no item", before any verdict, so the full `planted-faults.sh` would call it missed. It was not tried on an older commit.
+- The audit's `restarts_keep_the_newest_snapshot` failed once in 114 checks. The player had damaged a table just after a start, and `_is_owed` excuses only earlier damage.
+- Two changed tests have had no second reader: `history_leaves_a_providers_line_to_a_crowd_but_for_a_tenth` now counts five bundles begun and four whole, and `new_providers_that_are_pruned_leave_no_gap_in_blocks_that_were_whole` expects an older total.

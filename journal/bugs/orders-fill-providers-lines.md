@@ -1,10 +1,10 @@
 # orders-fill-providers-lines: at three times the scaled fleet, nearly all orders fail
 
 - **State:** open
-- **Test:** none in CI. Run `scaled-orders` in the model with `--nodes 1000 --size full`, as it is and with `scale = 600`. Each takes about 6 minutes
+- **Test:** `lab/model/tests/overload.rs::orders_are_bought_at_three_times_the_fleets_rate` is expected to fail
 - **Found by:** the model
 
-With 3,750 orders a second, 35 of 750 are bought, against a target of 99%. It was 8 of 750 before the downlink's budget and the calls in parts. No answer is wrong.
+In the modelled `scaled-orders` with 1,000 nodes and `scale = 600`, which is 3,750 orders a second, 35 of 750 are bought, against a target of 99%. It was 8 of 750 before the downlink's budget and the calls in parts. No answer is wrong.
 
 **Cause.** An order makes 20 calls. At 1,250 orders a second a provider already sends 95 to 100 Mbit/s. At three times that it is offered 630 Mbit/s, and 40% is lost. The orders that we read failed because no provider said whether their coins were unspent.
 

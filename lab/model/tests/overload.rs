@@ -282,3 +282,21 @@ fn a_crowds_disputes_with_one_provider_make_no_node_catch_up_twice() {
     assert!(report.passed(), "{report}");
     assert!(report.resources.rollbacks == 0, "{report}");
 }
+
+/// That is 3,750 orders a second. With a third of the scale, all are bought.
+#[test]
+#[should_panic(expected = "open bug orders-fill-providers-lines")]
+fn orders_are_bought_at_three_times_the_fleets_rate() {
+    let scenario = "
+        run = { scale = 600, give_up_s = 40 }
+        world = { live_outputs = 5_000, other_transactions = 10, mean_transfers = 2, full_nodes = 'own', offers = 450 }
+        homes = {}
+        step = [
+            { at_s = 2, do = 'mine', repeat = 7, every_s = 6 },
+            { at_s = 70, do = 'purchase', nodes = 'all', share = 0.75, over_s = 36, event = 'main' },
+        ]";
+    let report = report(scenario, 300);
+    assert!(report.passed(), "{report}");
+    let orders = &report.waits["main"];
+    assert!(orders.never * 100 <= orders.count, "open bug orders-fill-providers-lines\n{report}");
+}
