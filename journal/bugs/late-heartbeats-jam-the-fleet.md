@@ -20,6 +20,8 @@ They reached 336,000 probes and 157,000 dials a second, and kept the links full 
 
 In that script at most 2 nodes of 200 now turn to TCP, and the fleet sends 3.3 times the block's bytes in place of 4.3. The target is twice. The longest time unsynced is 63 to 106 s, against a target of 60, and the calls of the tests above are unchanged.
 
+[On nine machines](../climb.md#the-jam-again) with 108 nodes to a core, promise 2 broke 243 times, against 346 for 0.7.0. With 27 to a core and the same links, neither build broke it.
+
 ## An attempt
 
 With [rests](../rests.md), a node rations those dials and is unsynced in their place. [On nine crowded machines with lossy links](../scale.md#the-jam-on-nine-machines), that cut the dials to a third, and the times unsynced for over 120 s from 340 to 206.
