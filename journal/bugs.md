@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 16 open, 14 fixed in part, 27 no fix possible, 17 not a bug, 1,238 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 not a bug, 1,238 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -17,6 +17,7 @@ The index of every known bug: 16 open, 14 fixed in part, 27 no fix possible, 17 
 | migration-bars-restored-exports | open | [migration-bars-restored-exports.md](bugs/migration-bars-restored-exports.md) | `crates/wallet/tests/trading/reach.rs::a_restored_copy_exports_after_a_migration_that_an_older_release_signed` |
 | orders-fill-providers-lines | open | [orders-fill-providers-lines.md](bugs/orders-fill-providers-lines.md) | `lab/model/tests/overload.rs::orders_are_bought_at_three_times_the_fleets_rate` is expected to fail |
 | recovery-is-not-relayed-by-default | open | [recovery-is-not-relayed-by-default.md](bugs/recovery-is-not-relayed-by-default.md) | `crates/wallet/tests/trading/fees.rs::a_recovery_fits_the_data_output_that_default_full_nodes_relay` |
+| risen-round-trip-keeps-small-window | open | [risen-round-trip-keeps-small-window.md](bugs/risen-round-trip-keeps-small-window.md) | `crates/protocol/tests/rules/long_answers.rs::a_fetch_speeds_up_after_the_round_trip_has_grown_long` is expected to fail |
 | scaled-monitors-lose-the-chain | open | [scaled-monitors-lose-the-chain.md](bugs/scaled-monitors-lose-the-chain.md) | none in CI, since 300 nodes don't show it. Run `scaled-wake-30` in the model with `scale = 600` and `--nodes 1000 --size full`, which takes 3 minutes |
 | snapshot-holds-quicker-replay | open | [snapshot-holds-quicker-replay.md](bugs/snapshot-holds-quicker-replay.md) | `crates/protocol/tests/rules/swarm/catching_up.rs::pieces_from_slow_relays_do_not_keep_a_node_from_asking_a_provider_for_a_block_that_they_lack` |
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`, and `payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |

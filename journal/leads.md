@@ -203,6 +203,7 @@ Totals and offers:
 - No tester has played a lying monitor, replayed roots, or the feed and exports beside liars since the sure block's second step.
 - A provider that starts after an offer's end, without its ending, can vouch for it for about a second. A restarted provider is sent every listed ending by each of the others, which was not measured with a full book.
 - An earlier copy that `cp` writes into the old files, after a crash in a change of passphrase, can still be deleted. Its seed stays under the new passphrase.
+- Without monitors, a restored wallet whose total a newcomer holds says "rescanning, block 0" of its exports.
 - A wallet that has panicked can't run `cancel-all`.
 
 Lines:
@@ -215,7 +216,7 @@ Lines:
 - On a fast line, a provider's word that is over a second late still makes every wallet in use ask for the whole block.
 - An honest answer of over four times the caller's guess can be taken for late on a thin line, and fetched twice. A monitor's 45 s for an opening run on while its own line is full.
 - A slow line that drops packets and has no queue still turns to TCP for 2 minutes. A throttle on UDP's uplink alone is no longer noticed.
-- Calls go by the least round trip to any host, so one near host should limit hosts that are over 1 s away to about 30 KB a second. With a round trip of 1.2 s a new node syncs in 48 to 60 s, against 37 to 43 before the budget, and one of eight carried 48 MB for a snapshot of 12.7.
+- With a round trip of 1.2 s a new node syncs in 48 to 60 s, against 37 to 43 before the budget, and one of eight carried 48 MB for a snapshot of 12.7.
 - When all relays slowed late in a catch-up, it took 55 s against 17 to 42, in one run. A call that times out before its first part sends no `Withdraw`.
 - TCP's time-out of 1 s has no test in CI, and was not tried on longer round trips.
 

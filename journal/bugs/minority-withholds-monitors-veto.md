@@ -4,7 +4,7 @@
 - **Test:** `crates/wallet/tests/trading/figures/monitored.rs::a_minority_that_withholds_the_third_monitors_root_hides_nothing`
 - **Found by:** a model that was asked to refute a weaker promise
 
-No release had it, and it was shown only in that test. A node that heard no honest provider took two monitors' relayed root for sure. The third monitor's other root reaches the swarm only through providers, so the one liar could keep it back.
+No release had it. On real processes, with one liar and four providers down, a wallet called 0 coin sure and hid 5. A node that heard no honest provider took two monitors' relayed root for sure. The third monitor's other root reaches the swarm only through providers, so the one liar could keep it back.
 
 **Cause.** Once roots travelled with the statements, nothing asked for most of the roster any more, and the node no longer asked the third monitor itself. We first took that for a limit of relaying, and wrote it into the promise.
 

@@ -117,6 +117,19 @@ fn a_fetch_speeds_up_on_a_quick_line_with_a_long_round_trip() {
     assert!(trips_taken.iter().all(|trips| *trips < 30), "{trips_taken:?}");
 }
 
+#[test]
+#[should_panic(expected = "open bug risen-round-trip-keeps-small-window")]
+fn a_fetch_speeds_up_after_the_round_trip_has_grown_long() {
+    let mut line = Line::new(6_250_000, 0.0, &[Honest; 6], 0);
+    (0..6).for_each(|host| _ = line.ask(host, 500, Terms::SMALL));
+    (0..6).for_each(|_| assert!(line.next_event(SECOND).is_some()));
+    line.round_trip = 2 * SECOND;
+    let terms = Terms { bytes: PIECE, urgency: Urgency::Newest, patience: 3 * SECOND };
+    let outcome = fetch_on(terms, &mut line, 6, 100, 2_000 * SECOND);
+    let is_quick = outcome.takes < 30 * line.round_trip;
+    assert!(is_quick, "open bug risen-round-trip-keeps-small-window: {outcome:.1?}");
+}
+
 /// Whether the call was late, whether its answer came whole, and how long it took to end.
 fn one_call(line: &mut Line, length: usize, terms: Terms) -> (bool, bool, Duration) {
     let (began, mut is_late) = (line.now, false);
