@@ -191,3 +191,54 @@ step=[
 {at_s=126,do="mine",repeat=9,every_s=4},
 {at_s=168,do="wake",nodes="n",over_s=22,event="ready",with_purchase="nap"}]
 ```
+
+## The same on 3f01e76a
+
+Old is 73fd7b9c, run again. New is 3f01e76a. The scenarios, seed, command and kind of machine are as above, with three runs of each, in turns. A nap until bought typically takes 0.68 to 0.69 s, against 0.84 to 0.86 s. Its p99 is no better, and with six faulty providers it still takes 2.24 s.
+
+p50 / p99 in seconds, with the number of waits in brackets. Below 100, the p99 is the slowest one. A star means void.
+
+| A | Old 1 | Old 2 | Old 3 | New 1 | New 2 | New 3 |
+|---|---|---|---|---|---|---|
+| `main` (60) | 0.864 / 2.23 | 0.852 / 2.49 | 0.844 / 2.16 | 0.692 / 2.62 | 0.688 / 2.05 | 0.676 / 2.34 |
+| `ready` (60) | 0.708 / 1.93 | 0.684 / 1.89 | 0.676 / 1.86 | 0.612 / 1.91 | 0.596 / 1.89 | 0.596 / 2.34 |
+| `bad-day` (60) | 0.848 / 2.31 | 0.824 / 2.34 | 0.856 / 2.26 | 0.696 / 2.10 | 0.692 / 1.83 | 0.684 / 2.25 |
+| `bad-day-ready` (60) | 0.676 / 2.98 | 0.676 / 2.04 | 0.704 / 1.97 | 0.608 / 1.89 | 0.620 / 1.68 | 0.608 / 1.80 |
+| `start` (60) | 0.988 / 2.65 | 0.984 / 2.54 | 1.01 / 2.52 | 0.972 / 2.30 | 0.948 / 2.42 | 0.956 / 2.43 |
+| `start-ready` (60) | 0.812 / 2.05 | 0.788 / 2.25 | 0.824 / 2.09 | 0.804 / 2.13 | 0.800 / 2.40 | 0.804 / 2.70 |
+| `main`, cable (30) | 0.860 / 1.27 | 0.836 / 1.41 | 0.848 / 1.29 | 0.660 / 0.976 | 0.644 / 1.07 | 0.648 / 1.09 |
+| `main`, DSL (15) | 0.904 / 1.21 | 0.908 / 1.18 | 0.844 / 1.18 | 0.740 / 1.05 | 0.756 / 1.02 | 0.760 / 0.944 |
+| `main`, fibre (9) | 0.532 / 0.655 | 0.528 / 0.651 | 0.492 / 0.749 | 0.402 / 0.503 | 0.466 / 0.585 | 0.426 / 0.512 |
+| `main`, mobile (6) | 1.95 / 2.23 | 2.11 / 2.49 | 1.98 / 2.16 | 1.85 / 2.62 | 1.78 / 2.05 | 1.89 / 2.34 |
+| `main`, without UDP (4) | 0.988 / 1.21 | 0.944 / 1.41 | 1.10 / 1.29 | 0.732 / 0.942 | 0.956 / 1.07 | 0.776 / 0.943 |
+
+| B | Old 1 | Old 2 | Old 3 | New 1 | New 2 | New 3 |
+|---|---|---|---|---|---|---|
+| `buy` (30) | 0.240 / 0.808 | 0.268 / 0.819 | 0.276 / 0.823 | 0.272 / 0.822 | 0.270 / 0.765 | 0.278 / 0.743 |
+| `block` (240) | 0.270 / 0.768 | 0.258 / 0.776 | 0.266 / 0.700 | 0.258 / 0.660 | 0.255 / 0.596 | 0.258 / 0.760 |
+| `reorg` (80) | 0.768 / 1.54* | 0.712 / 2.17* | 0.748 / 1.34* | 0.716 / 1.72* | 0.756 / 1.40* | 0.728 / 1.46* |
+| `first` (40) | 1.70 / 2.89 | 1.58 / 4.73 | 1.65 / 3.58 | 1.53 / 3.33 | 1.58 / 2.85 | 1.73 / 3.13 |
+| `nap` (40) | 2.24 / 4.73 | 2.24 / 2.60 | 2.24 / 2.60 | 2.24 / 2.61 | 2.24 / 2.81 | 2.24 / 2.59 |
+| `ready` (40) | 2.10 / 4.42 | 2.10 / 2.26 | 2.10 / 2.26 | 2.10 / 2.27 | 2.10 / 2.27 | 2.10 / 2.27 |
+
+- **Promises:** all twelve plays exited 0 and tested five promises, with no violation, no failed purchase, and no wait unended or interrupted. No balance was wrong, in 1,894 to 1,900 replies for A and 1,708 to 1,711 for B.
+- **Void:** `reorg`, in all six runs. Threads queued for a core for up to 0.34 to 0.40 s, so that row decides nothing.
+- **Missed:** the scenario's `main.p99_s = 2.4`, in New 1 (2.62) and Old 2 (2.49). Both were on a mobile line and lost the most in the last phase.
+- **Slower:** no wait in these tables is above the release's range in all three runs. The p99 of `start-ready` is above it in two. In one run each, so are the p99 of `main` (on mobile) and of A's `ready`, and the p50 of `first` and of `buy`. In B's `nap`, the p99 is above it in two runs on cable (2.43 and 2.54, against 2.40) and on mobile (2.61 and 2.81, against 2.53 to 2.60).
+- **Costs more:** the host's CPU seconds for A and B together are 592 to 606, against 571 to 576, or 4.5% more. A node on cable receives about 3% more in `main`.
+- **Still not explained:** the slowest wait until ready is longer than the slowest until bought, for `start` in New 3 and `bad-day` in Old 1.
+
+Phases of `main` in New 2, the middle run both in order and by p50. The columns are as above.
+
+| New 2 | Half | 90% | Last | Mean | Computing | On the line | Disk | Queued | Waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| Running | 0.00 | 0.01 | 0.01 | 3 | 0 | 0 | 0 | 0 | 3 |
+| First answer | 0.09 | 0.16 | 0.26 | 92 | 7 | 11 | 0 | 2 | 71 |
+| Headers | 0.14 | 0.33 | 0.51 | 52 | 12 | 17 | 3 | 4 | 16 |
+| First data | 0.14 | 0.33 | 0.51 | 3 | 1 | 0 | 0 | 0 | 2 |
+| All data | 0.59 | 0.93 | 1.88 | 433 | 89 | 152 | 3 | 33 | 156 |
+| Synced | 0.59 | 0.93 | 1.88 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Both balances | 0.59 | 0.94 | 1.89 | 10 | 10 | 0 | 0 | 0 | 0 |
+| Preview | 0.61 | 1.01 | 1.91 | 18 | 16 | 0 | 0 | 0 | 1 |
+| Bought | 0.69 | 1.07 | 2.05 | 70 | 21 | 9 | 1 | 6 | 32 |
+| All | | | | 682 | 23% | 28% | 1% | 7% | 41% |

@@ -95,7 +95,7 @@ So only mobile lines are within twice the limit, and cable is at three and a hal
 
 ## Release 0.7.0, on cores to spare
 
-Outside testers ran `73fd7b9c` once, with 100 nodes and seed 77301, on 18 cores of an AMD EPYC that did nothing else. Every promise held, and **every wait is valid.** This is the starting point for the work on the downlink.
+Outside testers ran `73fd7b9c` once, with 100 nodes and seed 77301, on 18 cores of an AMD EPYC that did nothing else. Every promise held, and **every wait is valid.** This is the starting point for the work on the downlink, and [a later comparison](speed-with-one-budget.md) has the same table after it.
 
 120 returns, of which 0 did not end.
 
