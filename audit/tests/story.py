@@ -527,6 +527,8 @@ class Story:
         balance["certified"] = dict(tip)
         self.call("wallet", 501, "/v1/wallet/balance", balance)
         self.call("earlier wallet", 99, "/v1/wallet/balance", balance)
+        newer = {"block": self.ids[TIP - 1], "found": coin["total"], "found_at": tip}
+        self.call("newer coin", 98, "/v1/wallet/balance", balance | {"coin": coin | newer})
         output = {"outpoint": f"{self.items[3]['txid']}:2", "tokens": "0", "coin": "96500"}
         outputs = [output | {"confirmed": True, "state": "spendable"}]
         self.call("outputs", 100, "/v1/wallet/outputs", {"block": tip, "outputs": outputs})

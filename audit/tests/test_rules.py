@@ -27,6 +27,7 @@ from kestrel_audit.judge.rules.limits import (
     offers_have_the_end_that_was_asked,
 )
 from kestrel_audit.judge.rules.market import fills_add_up
+from kestrel_audit.judge.rules.money import exports_add_up
 from kestrel_audit.judge.rules.orders import keys_give_the_same_items, restores_sign_nothing_early
 from kestrel_audit.judge.rules.outcomes import made_payments_never_read_conflicted
 from kestrel_audit.judge.rules.quotes import fills_have_a_recent_price
@@ -52,6 +53,7 @@ from .story import (
 from .toy_chain import transaction
 
 Forgery = Callable[[Story], object]
+CUT_HEAD = "tokens,coin,fee,kind,height\n"
 
 
 def reply(call: str, *path: str | int, **fields: object) -> Forgery:
@@ -469,8 +471,48 @@ def leave_an_unspent_deposit_unproved(story: Story) -> None:
     reply("feed", "deposits", 0, tokens=None)(story)
 
 
-def put_back_a_folder(story: Story) -> None:
-    reply("later feed", block=story.ids[6])(story)
+def lower_the_feed(put_back_at: float | None, fork: int | None = None) -> Forgery:
+    """The deposits were final at 50. The feed then names block 6, or a new one on `fork`."""
+
+    def forge(story: Story) -> None:
+        if put_back_at:
+            story.change(put_back_at, "node", "old_folder")
+        if fork:
+            story.chain.mine(70, parent=fork)
+            story.lines.append(story.chain.blocks[-1])
+        reply("later feed", block=story.ids[70 if fork else 6])(story)
+
+    return forge
+
+
+def cut_the_export(rows: str, height: int = 2, incomplete_from: int = 3) -> Forgery:
+    """After block 2, the wallet had 1,000 tokens and 100,330 units of coin."""
+
+    def forge(story: Story) -> None:
+        for name in ("history", "history again"):
+            reply(name, incomplete_from=incomplete_from)(story)
+        answer("export", 200, f"{CUT_HEAD}{rows}\n,,,cut,{height}\n")(story)
+
+    return forge
+
+
+def cut_the_last_export(died_at: float | None) -> Forgery:
+    def forge(story: Story) -> None:
+        if died_at:
+            story.change(died_at, "p0", "kill", "down")
+        answer("last export", 200, f"{CUT_HEAD}1000,0.0010033,0\n,,,cut,2\n")(story)
+
+    return forge
+
+
+def resume_from_nothing(damaged_at: float) -> Forgery:
+    """The node starts at 151, and first answers at 152."""
+
+    def forge(story: Story) -> None:
+        story.change(damaged_at, "node", "damage")
+        reply("resumed", resumed=None)(story)
+
+    return forge
 
 
 def credit_a_deposit_of_another_fork(story: Story) -> None:
@@ -551,6 +593,9 @@ FORGERIES: dict[str, list[Forgery]] = {
     ],
     "credited_deposits_are_buried": [
         feed_at(10),
+        lower_the_feed(put_back_at=None),
+        lower_the_feed(put_back_at=40),
+        lower_the_feed(put_back_at=60, fork=6),
         credit_a_deposit_of_another_fork,
         find_a_deposit_ahead("confirmed", None),
         find_a_deposit_ahead("confirmed", 13),
@@ -665,6 +710,11 @@ FORGERIES: dict[str, list[Forgery]] = {
         reply("wallet", "coin", total="0", unheard_providers=2),
         show_a_late_coin_total,
     ],
+    "found_coin_is_right": [
+        reply("newer coin", "coin", found="98160"),
+        lambda story: reply("newer coin", "coin", found_at=story.ids[UNSHARED])(story),
+        lambda story: reply("newer coin", "coin", found_at=story.ids[10])(story),
+    ],
     "late_restores_count_no_spent_coin": [reply("late balance", "coin", spendable="98491")],
     "detached_tokens_are_right": [reply("wallet", "tokens", detached="30")],
     "addresses_come_from_the_words": [reply("receive", coin_address=address(BANK))],
@@ -757,6 +807,12 @@ FORGERIES: dict[str, list[Forgery]] = {
         answer("export", 200, EXPORT + "0,0,0.00000001\n"),
         answer("export", 200, EXPORT + ",0,0\n"),
         answer("last export", 503, {"code": "rescanning"}),
+        cut_the_export("1000,0.0010033,0", incomplete_from=4),
+        cut_the_export("1000,0.0010033,0", height=3, incomplete_from=4),
+        cut_the_export("999,0.0010033,0"),
+        cut_the_export(",0.0010033,0"),
+        cut_the_export("1000,0.0010034,0"),
+        cut_the_last_export(died_at=None),
     ],
     "fees_keep_to_the_preview": [
         reply("buy", "fills", 0, "item", fee="171"),
@@ -790,6 +846,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         await_signatures(is_upgraded=False),
         await_signatures(resumes_at=1),
         reply("resumed", resumed=None),
+        resume_from_nothing(damaged_at=153),
         lambda story: story.calls["resumed"].reply.update(resumed=story.figures(9)),
     ],
     "mined_items_are_in_their_blocks": [
@@ -1032,7 +1089,10 @@ class Rules(unittest.TestCase):
             (fills_add_up, claim_a_fill("50")),
             (offers_have_the_end_that_was_asked, list_with_an_end(80)),
             (offers_end_only_when_due, end_an_offer(5)),
-            (credited_deposits_are_buried, put_back_a_folder),
+            (restarts_keep_the_newest_snapshot, resume_from_nothing(damaged_at=151.5)),
+            (exports_add_up, cut_the_export("1000,0.0010033,0")),
+            (exports_add_up, cut_the_last_export(died_at=490)),
+            (credited_deposits_are_buried, lower_the_feed(put_back_at=60)),
             (credited_deposits_are_buried, feed_at(11)),
             (
                 made_payments_never_read_conflicted,

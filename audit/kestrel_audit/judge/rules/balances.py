@@ -63,6 +63,27 @@ def wallet_coin_is_right(case: Case) -> Iterator[Check]:
         yield Check(_found(case, purse, call, "coin") == true, call, facts)
 
 
+def found_coin_is_right(case: Case) -> Iterator[Check]:
+    """Beside a total, `found` is for a block between those of the two totals.
+
+    It is right there if an honest provider is in reach. The audit can't tell at which block a
+    wallet has counted what lies outside its rings.
+    """
+    for purse in case.purses:
+        for call in purse.answers("/v1/wallet/balance"):
+            coin = call.reply["coin"]
+            if "found" in coin and coin["total"] is not None:
+                blocks = coin["block"], coin["found_at"], call.reply["block"]
+                sure, link, tip = map(case.tree.find, blocks)
+                is_between = sure and link and tip and link.holds(sure) and tip.holds(link)
+                yield Check(bool(is_between), call, call.reply)
+                is_far = purse.wallet.words in case.truth.far_wallets
+                is_served = case.timeline.is_served(call.host, call.sent, call.got)
+                if link and link.valid and is_served and not is_far:
+                    true = case.held(purse, link).coin
+                    yield Check(int(coin["found"]) == true, call, (true, call.reply))
+
+
 def totals_are_of_one_fork(case: Case) -> Iterator[Check]:
     """The block of a base-coin total is that of the token total, or an ancestor of that."""
     for call in case.answers("/v1/wallet/balance"):

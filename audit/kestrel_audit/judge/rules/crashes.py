@@ -14,7 +14,7 @@ from ..tree import Link
 def restarts_keep_the_newest_snapshot(case: Case) -> Iterator[Check]:
     """A node resumes from the newest snapshot that it called complete and that stayed on the chain.
 
-    It is excused if its files have been damaged, or if it has been in `conflict` since.
+    It is excused if its files were damaged before it answered, or if it has been in `conflict`.
     A node that awaits its release's signatures is judged a second after it last said so.
     """
     claims: dict[str, dict[Link, Call]] = defaultdict(dict)
@@ -33,7 +33,7 @@ def restarts_keep_the_newest_snapshot(case: Case) -> Iterator[Check]:
             owed = [
                 link
                 for link, claim in claims[call.host].items()
-                if _is_owed(case, life, link, claim, started)
+                if _is_owed(case, life, link, claim, call)
             ]
             if owed and (call.host, started) not in judged:
                 resumed = case.tree.find((call.reply["resumed"] or {}).get("block"))
@@ -55,9 +55,10 @@ def _awaits_signatures(case: Case, status: Call, started: float) -> bool:
     return is_upgraded and is_early and status.reply.get("release") == "unsigned"
 
 
-def _is_owed(case: Case, life: Life, snapshot: Link, claim: Call, started: float) -> bool:
+def _is_owed(case: Case, life: Life, snapshot: Link, claim: Call, status: Call) -> bool:
+    started = life.last(["start"], status.sent)
     # Damage can lie unread under later snapshots, until the whole ledger is wiped.
     wiped = life.last(["wipe"], started)
-    return life.last(["damage"], started) <= wiped < claim.sent < started and all(
+    return life.last(["damage"], status.got) <= wiped < claim.sent < started and all(
         tip.holds(snapshot) for tip in case.tree.best(claim.sent, started)
     )

@@ -42,20 +42,24 @@ def deposit_rows_are_true(case: Case) -> Iterator[Check]:
 def credited_deposits_are_buried(case: Case) -> Iterator[Check]:
     """A deposit's last row is `reorged` unless the feed's chain has its block.
 
-    It is `final` only if that block is valid, and had six on top when the row was given. A folder
-    that is put back may name a lower block afterwards.
+    It is `final` only if that block is valid, had six on top when the row was given, and has them
+    still. Only a folder that is put back may name an ancestor of the block that buried it.
     """
-    given_at: dict[tuple[str, str], Link | None] = {}
+    given: dict[tuple[str, str], tuple[Call, Link | None]] = {}
     for call, tip, rows in _pages(case):
-        given_at |= {(call.host, row["outpoint"]): tip for row in call.reply["deposits"]}
+        given |= {(call.host, row["outpoint"]): (call, tip) for row in call.reply["deposits"]}
         if tip and not call.reply["more"]:
+            put_back = case.timeline.lives[call.host].last(["old_folder"], call.sent)
             wrong = []
             for row in (row for row in rows.values() if row["state"] != "reorged"):
-                link, then = case.tree.find(row["block"]), given_at[call.host, row["outpoint"]]
-                is_there = link and tip.holds(link)
-                is_buried = link and then and then.height - link.height >= FINAL_DEPTH
+                link, (page, then) = case.tree.find(row["block"]), given[call.host, row["outpoint"]]
+                is_rewound = page.got < put_back and then and then.holds(tip)
+                tops = [then] if is_rewound else [then, tip]
+                is_buried = link and all(
+                    top and top.height - link.height >= FINAL_DEPTH for top in tops
+                )
                 is_safe = link and link.valid and is_buried
-                if not is_there or (row["state"] == "final" and not is_safe):
+                if not (link and tip.holds(link)) or (row["state"] == "final" and not is_safe):
                     wrong.append(row)
             yield Check(not wrong, call, (tip.height, wrong))
 

@@ -7,10 +7,11 @@ from decimal import Decimal
 from itertools import pairwise
 
 from ...bitcoin import Outpoint, Tx, shown, unshown
-from ...record import Json
-from ..case import Case, Purse, placed_items
+from ...record import Call, Json
+from ..case import Case, Purse, View, placed_items
 from ..rule import Check
 from ..terms import lot
+from ..timeline import LAPSE_S, touched
 
 _CSV = "/v1/wallet/history.csv"
 _COIN = 100_000_000
@@ -42,7 +43,8 @@ def exports_add_up(case: Case) -> Iterator[Check]:
     """A CSV is refused, or its columns sum to what the wallet holds. At the end it is given.
 
     An export is of the block at which the histories before and after it agree. It is cut only
-    where those are incomplete.
+    where those are incomplete, and then sums to what the wallet held at its last block. At the end
+    it is cut only if a provider is faulty.
     """
     for purse in case.purses:
         exports = [call for call in purse.calls if call.route == _CSV]
@@ -50,16 +52,18 @@ def exports_add_up(case: Case) -> Iterator[Check]:
             if before.tip is after.tip and before.call.reply == after.call.reply:
                 for call in exports:
                     if call.ok and before.call.got <= call.sent <= call.got <= after.call.sent:
-                        if _cut_before(call.reply) is not None:
+                        if (cut := _cut_before(call.reply)) is not None:
                             admitted = before.call.reply["incomplete_from"]
-                            yield Check(_cut_before(call.reply) == admitted, call, admitted)
+                            is_right = cut == admitted and _cut_adds_up(case, purse, before, call)
+                            yield Check(is_right, call, (admitted, _sums(call.reply)))
                             continue
                         sums, true = _sums(call.reply), (before.held.tokens, before.held.coin)
                         is_right = sums == true and _is_filled_in(call.reply, purse)
                         yield Check(is_right, call, (purse.wallet.origin, sums, true))
         for call in exports:
             if call.sent >= case.settled:
-                yield Check(call.ok, call, call.reply)
+                is_whole = call.ok and _cut_before(call.reply) is None
+                yield Check(is_whole or (call.ok and _may_be_cut(case, call)), call, call.reply)
 
 
 def fees_keep_to_the_preview(case: Case) -> Iterator[Check]:
@@ -159,6 +163,31 @@ def _is_filled_in(text: str, purse: Purse) -> bool:
     rows = list(csv.DictReader(io.StringIO(text)))
     has_rest = not purse.is_original and bool(rows) and rows[-1].get("kind") == "unknown"
     return all(row["coin"] and (row["tokens"] or has_rest) for row in rows)
+
+
+def _cut_adds_up(case: Case, purse: Purse, view: View, export: Call) -> bool:
+    """It has no rows that take away unswept deposits, or give the sum of unproved tokens."""
+    *rows, last = csv.DictReader(io.StringIO(export.reply))
+    if int(last["height"]) > view.tip.height:
+        return False
+    link = view.tip.chain[int(last["height"])]
+    held, unswept = case.held(purse, link), [*case.truth.unspent(case.customers[export.host], link)]
+    extras = (0, 0), (sum(it.tokens for it in unswept), sum(it.coin for it in unswept))
+    is_unproved = not purse.is_original and not all(row["tokens"] for row in rows)
+    tokens, coin = _sums(export.reply)
+    return all(row["coin"] for row in rows) and any(
+        coin == held.coin + more_coin and (is_unproved or tokens == held.tokens + more_tokens)
+        for more_tokens, more_coin in extras
+    )
+
+
+def _may_be_cut(case: Case, export: Call) -> bool:
+    faults = [
+        it for life in case.timeline.providers for it in life.troubles + life.lies + life.pruned
+    ]
+    return touched(
+        faults + case.timeline.lives[export.host].cuts, export.sent - LAPSE_S, export.got
+    )
 
 
 def _cut_before(text: str) -> int | None:
