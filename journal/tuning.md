@@ -122,3 +122,18 @@ The lab's block has 600 scripts and 2,350 spends. The full one has 1,833 and 6,8
 | Two years | 7.6 MB | 6.7 MB, 0.62 s | 9.8 MB | 7.6 MB, 0.92 s |
 
 A provider stores 12.6 KB for each old block of the lab's, and 34.5 KB for a full one, and five times that in the last two eras. Merging takes 0.7 or 2.0 ms for each block at each of the five levels, so the largest table takes 1.6 or 4.1 minutes.
+
+## A provider's rations of its index
+
+| Calls | MB a second |
+|---|---|
+| Lasting peers', for the newest tables | 4 |
+| Their other calls | 2 |
+| Visitors', to open a root | 0.5 |
+| Visitors' for whole blocks, and anybody's for one over 16 blocks old | 0.5 |
+| Visitors' others, such as a restore's | What the three rows above leave of 4 |
+
+## Provers
+
+Provers share the work by themselves. Each takes any whole span that has no proofs, or else the newest [interim run](../docs/spec/swarm.md#runs). The one that finished first last time starts first, and the others stop when its proofs arrive.
+A prover gives [names](../docs/spec/protocol.md#names) only to the last 512 spans that it has followed since its start. Any other run costs a catch-up up to two thirds more.

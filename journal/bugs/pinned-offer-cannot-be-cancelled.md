@@ -1,6 +1,6 @@
 # pinned-offer-cannot-be-cancelled: the seller of a pinned offer was not told what a cancellation must pay
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/wallet/tests/trading/reserves.rs::a_pinned_offer_tells_the_rate_that_cancels_it_and_pays_that_only_if_it_is_named`
 - **Found by:** a model that used a real full node
 
