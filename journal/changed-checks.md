@@ -816,7 +816,7 @@ The page's tests now fail on a lapse that no start, restore, block or measured s
 
 ## The checks that changed with the last sure block, the final height and the one path of orders
 
-Models that wrote none of these changes read them. Each change follows from its fix. These are weaker than they need be, and are still to be tightened:
+Models that wrote none of these changes read them. Each change follows from its fix. These were weaker than they need be. The audit's two have [since been tightened](#the-audits-rules-tightened):
 
 | Check | What it no longer holds |
 |---|---|
@@ -864,3 +864,56 @@ The six checks that were weaker than they need be have been restored, and pass. 
 | The scenarios | Only `market` has monitors, by `monitors` in its `[providers]`. With 12 real nodes and no monitors it fails, since its traders never get a total beside the silent provider. The other six pass without them: `all-lie` and `market-outage` with 12 nodes, `crashes` with 20, and the rest at their own size |
 
 What remains of migration-bars-restored-exports is now an open bug with an expected failure.
+
+## The wordings that promise less than 0.7.0
+
+A model that wrote none of them tried to refute each from the code. It ran nothing.
+
+| Wording | What was tried | Verdict |
+|---|---|---|
+| Totals stand still while a provider is away, unless two monitors vouch | A lapse beside most of the roster lets them hide a deposit from the only honest provider. A table can't be checked without its block. `make_sure` does take whole blocks, so reading every one would keep the old promise | **Upheld as a choice.** The old promise can be kept with no wrong answer only at 430 MB a day for each wallet, which one dead provider would cause. 0.7.0's figure lives on as `found` |
+| One monitor's veto stops totals | Outvoting it gives a wrong total if it is the only honest one | Upheld |
+| A provider that joins takes totals back | The old roster may have had no honest provider, and promise 1 speaks of the present one | Upheld |
+| `final` needs six certified blocks | Six uncertified blocks may be an invalid branch, even with no dissent ([K13](bugs/K13.md)). A certificate for the item's block alone leaves those six unchecked. Monitors with full nodes could vouch, but have no vote | Upheld. Promise 5 still keeps a swap by depth alone |
+| The third monitor's veto can be withheld only if most of the roster sign the false root | Two false roots above the tip, or far below it, don't void the veto in `Inquiry::agreed_root`. A third monitor that is over 2 blocks behind, or takes over 3 s to answer, has none | **It said too much,** and now names those cases |
+| The same, as a loss against 0.7.0 | Drop `relayed_root`, so that a root needs all three signatures or a direct question | **Refuted as a necessity.** That keeps the veto with no wrong answer. While a provider and a monitor are both down, every wallet in use would then ask at each block, and wait 8 to 12 s. The gain is small: 0.7.0's total was wrong in that world too, after 45 s, though called unsure |
+| A total that rests on the pin or on monitors is no longer called unsure | `unheard_providers` still counts the provider | Upheld. The figure is the same |
+| Dead providers hold a node for "about" 110 blocks, in place of "up to" | [The bug](bugs/dead-providers-hold-node-for-400-blocks.md) has the attempts | Upheld. 0.7.0 behaves the same, and its words were wrong |
+
+[K4](bugs/K4.md), [N14](bugs/N14.md) and [migration-bars-restored-exports](bugs/migration-bars-restored-exports.md) have their verdicts too.
+
+That reader then changed these wordings to match the code, and nobody else has read them. None follows a change of behaviour:
+
+- A certified block is valid unless most of the roster lie or lack a consensus rule.
+- One liar's no beside a single honest provider is a tie, and a side with its own fork holds a node for 20 times that fork's length.
+- Promise 3 lists the proxy that holds bytes back, and a cancellation can lose to a pin or to fees above the offer's price.
+
+## The changed tests that had no second reader
+
+The same model read each against 73fd7b9c.
+
+| Check | Verdict |
+|---|---|
+| The audit's `certificates.py` | Stricter. It covers histories too |
+| `history.py` | As strict for the new meaning of `final`. Swaps must still stay by depth. A wallet that names too low a certified block, and so delays `final`, is caught only at the end |
+| `feed.py`: `deposit_rows_are_true`, and recoveries | Stricter. A `final` row needs its tokens unless they are spent, and a recovery must have no row |
+| `feed.py`: `credited_deposits_are_buried` | **Weaker,** and now tightened. It also became stricter: no row may lie above the feed's block |
+| `money.py` | **Weaker,** and now tightened. A cut export had no sums, passed as the last export, and nothing held `found` to the truth |
+| `outages.rs` | Stricter. Each of the three helpers refuses the block that the old one did, and more |
+| `noes.rs` | As strict. The deep fork's test asserts both outcomes, by when the word was signed. A word that is signed before the headers and comes after them is no longer a no, which is the fix. Two new tests hold both sides of that line, and the expected failure first asserts that the hold ends |
+| `crowds.rs` | As strict. Only new fields were filled in |
+| `browser.js`, `lapses.js` | Stricter, since 0.7.0 judged no lapse. The excuse for stalls adds up the whole machine's waits for cores and disks, so a busy machine excuses nearly all. Only an idle one tests much |
+| `deep_reorganisation.rs` | Stricter |
+| `home-fleet.toml` | Stricter in the longer lie and the burst, with every limit kept. No node now arrives beside the provider that stays a block behind, though one is still frozen |
+| `history_leaves_a_providers_line_…` | As strict. Both counts are exact, and the bound on what history takes is the same |
+| `new_providers_that_are_pruned_…` | As strict for the new promise. `pass` holds each older total to the truth at its own block, and the test adds `found` and the recovery |
+| `each_block_is_sure_at_once_…` | As strict in each of its two cases. The case that it lost, two signatures beside a minority, is [the bug](bugs/minority-withholds-monitors-veto.md), which has its own test |
+
+## The audit's rules, tightened
+
+| Rule | Now | Falsified records that fail |
+|---|---|---|
+| `exports_add_up` | A cut export sums to what the wallet held at its last block, with or without unswept deposits. The last export may be cut only beside a faulty provider or a cut line | Six: a wrong height, wrong or missing sums, and a cut at the end |
+| `found_coin_is_right`, which is new | `found` is for a block between the two totals'. It is right wherever 0.7.0's total had to be because an honest provider was in reach, except in wallets with funds outside their rings | Three |
+| `credited_deposits_are_buried` | A `final` row is 6 deep when it is given and at each later reading. Only a folder that was put back since may name an ancestor | Three: a lower block with no such folder, with an earlier one, and on a fork |
+| `restarts_keep_the_newest_snapshot` | Damage is an excuse up to the first answer after the start, and not only up to the start. **That is looser,** by a moment in which the node may not have opened its tables. It has had no second reader | Damage just after that answer |

@@ -16,3 +16,13 @@ Today's program reads all of these. [Storage](../docs/spec/storage.md) has the p
 | Up to 0.7.0 | No certified block in the wallet | Its final items stay final. Keys, sweeps and the feed of deposits wait for the node's first certificate. Those releases refuse a wallet that has saved one |
 | Up to 0.7.0 | Limit orders without their token's daily fees | They work unbounded for what is left of their hour. Those releases refuse a wallet that has saved such fees |
 | Up to 0.6.0 | `index-*.segment` and `index-*.trie` | A start removes them |
+
+## The first signed release of an older network
+
+A release from before there were signatures counts as unsigned, so upgraded nodes that started from it replay from the genesis. To spare traders that, sign it before they upgrade:
+
+1. Each provider runs the new program's `kestrel provider attest` on the present network file, beside its old provider. That may replay the whole history, so its full node must not be pruned.
+2. You gather the signatures, and ship that network file with the new program.
+3. Each provider starts the new program with that file. A trader who replaces only the program gets the signatures from them.
+
+A node that began with an earlier release, or whose ledger [names no origin](../docs/spec/storage.md#signatures), starts again from the signed one. Wallets are always kept.

@@ -137,3 +137,94 @@ A provider stores 12.6 KB for each old block of the lab's, and 34.5 KB for a ful
 
 Provers share the work by themselves. Each takes any whole span that has no proofs, or else the newest [interim run](../docs/spec/swarm.md#runs). The one that finished first last time starts first, and the others stop when its proofs arrive.
 A prover gives [names](../docs/spec/protocol.md#names) only to the last 512 spans that it has followed since its start. Any other run costs a catch-up up to two thirds more.
+
+## Feeds of statements
+
+A node has three of its peers push providers' statements to it, or one on a metered line. If statements are overdue, it takes them from all its peers for 2 s, and keeps the peers that brought news.
+It asks a provider directly if it has not heard that one for 15 s.
+
+A node is *overloaded* while it keeps missing its own deadlines, so that its recent delays add up to over 1 s. More copies would make it later still, so it takes statements from no more peers than usual, and is slower to replace a peer.
+
+## What a relay does for others
+
+A relay fetches only what it can reach by hashes from one of each provider's last 8 roots. It waits 2 s for a root that it has not seen, and keeps any other call for 15 s at most. If over 256 calls wait, the address with the most loses one.
+
+| Budget | At once | Then |
+|---|---|---|
+| What it sends to one address | 32 MB | 200 KB/s |
+| What it fetches of the newest 16 blocks, under one provider's roots | 16 MB | 10 KB/s |
+| What it fetches of older blocks, for one address | 24 MB | 4 KB/s |
+| The same for all addresses together | 96 MB | 20 KB/s |
+
+Whole blocks have the second and the fourth budget again, to themselves. So strangers that ask for old blocks delay nobody's new ones, and a provider with ever new roots spends only its own budget.
+
+## Catching up
+
+A node that lacks 3 to 20 blocks takes the rest from its relays as slices, so that all finish together. One that lacks more fetches them as [runs](../docs/spec/swarm.md#runs) or as whole bundles, from its relays and up to 5 more hosts. It downloads about 10 MB ahead of its ledger.
+One TCP flow cannot fill a line that loses packets, so a node with no UDP may use up to 48 more hosts. Blocks of more than a few days ago are with only some relays, which it [finds through a provider](../docs/spec/history.md#finding-holders).
+
+Relays serve what they have while they are still catching up, and go on offering the last bundles from before their first proven run. A leaf gives history to its own relays when they are far behind, up to the amount that it has fetched.
+
+## Glossaries
+
+A ledger that is already inside a span takes the names from its newest snapshot below it. The node fetches the glossary only if it has no such snapshot, or if its own glossary does not hash to the sender's [edition](../docs/spec/wire.md#runs).
+So a damaged ledger, or a prover that chooses useless names, costs only bytes and a round trip, and convicts nobody.
+
+## Places
+
+A *place* is room for one member. A relay has one for each 40 KB/s of its upload cap, from 3 to 128, and divides them by the kind of caller:
+
+| Caller | Its part of a relay's places |
+|---|---|
+| A relay | A third, because the links among relays hold the swarm together |
+| A leaf | The other two thirds |
+| A *guest*, which is a `punched` node at a dialable relay | Those left free, up to a third of all. An eighth is always open to guests, so that the relay has someone to introduce |
+
+Guests come last because they could use other `punched` relays, and leaves cannot. A member that sends a new `Profile` keeps its connection, and moves to a place of its new kind if one is free.
+
+A node says in its `Hello` that it is *needy* if it has been turned away and has under three relays, or if it has live quotes and no dialable peer. A relay then stretches its places for relays or leaves:
+6 times for a node with no relay, 3 times for a node with one, and twice for a node with two. With `--max-peers` it does not stretch, and guests get only free places.
+
+A provider has 16 places, or on a thinner line one for each 20 kbit/s of its upload cap, and at least 3. Other providers take none of them. It prefers relays to leaves.
+Dialable relays and `punched` ones can each claim half, so that a block starts among both at once.
+
+## The uplink
+
+A relay with no fixed *upload cap* measures its line. It sends up to eight of its hosts padded pings at one instant, and each `Pong` says when one arrived. The cap is 95% of the speed that this shows, from 0.5 to 200 Mbit/s.
+It is 5.7 Mbit/s until the first measurement, which is repeated every 5 to 10 minutes and after a change of network.
+
+History yields to the owner's own traffic. The relay pings while it sends history, and slows down when pings wait over 12 ms in a queue, to no less than 32 KB/s.
+
+## The door's limits
+
+| Limit | Rule |
+|---|---|
+| The processor | At most 8 handshakes begin until the host has done the work that was waiting before them |
+| The uplink | Visits take 67% of the upload cap, less its [answers to datagrams](../docs/spec/datagrams.md#how-a-host-answers), down to a third of that |
+| The downlink | Visits take 80% of it. It counts as equal to the upload cap, and as at least 100 Mbit/s unless the host is a provider or a monitor with a fixed cap |
+
+## Introductions
+
+| What a liar could abuse | The limit |
+|---|---|
+| Requests to an introducer | 32 a second, [shared](../docs/spec/connections.md#shares) by address. Each causes one `Expect` of about 40 bytes |
+| `Expect`s to a relay | Only from members, and 8 punches a second, shared by address. A punch is one byte |
+| False introductions | One dial for each request. A caller makes 32 requests at once and then one every 5 s, and backs off to 2 minutes while they bring no peer |
+| False referrals | A node dials 64 relays at once and then one every 20 s. With fewer than three relays, it dials 256 and then two a second |
+
+## Signs of a dead peer
+
+| In QUIC | Rule |
+|---|---|
+| Signs of a dead peer | An ICMP error (on Linux), or a datagram from a peer's address that belongs to no connection, makes a node ping that peer. With no answer in 1 s and three round trips, it ends the connection and pings its other hosts. A killed or restarted peer is so noticed just over a second after the next packet to it |
+
+## Asking the next provider
+
+If it fails or is a second late, the next is asked too, and then one more each time that the last is 3 s late. A late answer still counts, and the first good one withdraws the other calls. A stuck provider that has yet to vouch is asked after a second in any case, since its time is running.
+
+## How a scaled fleet differs from a real one
+
+A scaled fleet is harder on providers than a real one in two ways: one reply of 12 KB holds up other callers for a second, and the monitors' calls weigh as much as a node's. At `scale = 600` those nearly fill a monitor's line, and it can [lose the chain](bugs/scaled-monitors-lose-the-chain.md). It is easier in two others:
+
+- Up to a third of its nodes are a provider's members, against one in a thousand. So blocks and statements cross fewer relays, and fewer nodes fall back on a provider.
+- A responder queues at least 12 answers. That is 400 ms of a scaled line, where a real one sheds a burst after 100 ms.

@@ -23,3 +23,13 @@ It takes two transactions. One that did both would be found by a restore as a ca
 
 **Why the rest is a limit.** A cancellation needs a fee and a marked spend that keeps the tokens on an output. The offer's own output holds just the dust for that output, and the case is that no other survives. So no signature could help, locked or not.
 The offer then sells only at the price that its owner signed. The wallet can't remake it unasked, because that costs two fees and changes the offer's text.
+
+**A second reader upholds what remains,** by reading. "No signature could help" is true only of cancellations that keep the tokens attached. These were tried on paper:
+
+| Idea | Why it fails |
+|---|---|
+| Move the tokens to a P2WPKH output, whose dust limit is lower, and pay the difference | That is 36 units on Bitcoin and 360 on Litecoin, for about 130 virtual bytes. It could be relayed on Litecoin, but no ring has such a key, so no copy would count or restore the tokens |
+| A spare with no fee, and a child that pays | The wallet has no coin for the child, providers have none either, and Litecoin Core relays no package |
+| Sign ahead for a coin that comes later | A locked wallet can't sign for that coin, and its txid changes the mark |
+| The plain spend, as a last resort | It does end the offer. But default Litecoin nodes [relay no recovery](recovery-is-not-relayed-by-default.md), so it can lose the tokens where the sale pays their price |
+| Refuse a cancellation whose coin is not final | The offer is then open for certain, and a deeper fork has the same result |

@@ -16,3 +16,6 @@ What is left is a miner that takes the transaction by hand, or new rules from an
 It is open all the same, since the token rules are the project's own and could be changed. That has not been tried: every node and the reference validator would have to change at one height.
 
 Default Litecoin nodes relay no recovery of any size. [A design](../relayed-recovery.md) mends that, and not this.
+
+**A second reader upholds this,** from the token rules. A transfer can't move the entry, since its output is spent on this chain. A witness would be cheaper, but no txid covers it.
+A SHA-256 midstate would be a new rule too, and skips only the bytes before the input, while a large transaction may have all its bulk after it. Outside a miner's own transactions, the case needs a spender and a coinbase of over 99 KB together, and full nodes relay no spender of over 100 KB.

@@ -1,6 +1,6 @@
 # burst-bars-honest-providers: providers that trail 100 valid blocks for a moment are barred, and a minority can then show an invalid block
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/protocol/tests/rules/bursts.rs::providers_that_trail_a_burst_of_valid_blocks_keep_their_noes`, `crates/protocol/tests/rules/bursts.rs::short_lags_never_add_up_to_a_count`, `crates/protocol/tests/rules/bursts.rs::a_saved_bar_that_no_wait_backs_is_void`. The audit's `storm` with seed 53 broke `invalid_blocks_are_not_confirmed`, and its acts `rough_chain` and `invalid_branches` have the two steps
 - **Found by:** a model that checked a record of clients' calls
 

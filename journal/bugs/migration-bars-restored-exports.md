@@ -18,5 +18,10 @@ No release had it. 0.7.0 exported, but called the migration a purchase.
 | Mark sweeps | The sweeps of 0.7.0 would be exported as income |
 | Believe `deposits open` | A backup that has too few addresses would export a sweep as income |
 
-**What remains.** A migration by 0.7.0 or earlier has a sweep's form for good, and nothing on the chain tells the two apart. So has one that spends a reattached output or one of the genesis, whose lock needs version 2.
+**What remains.** A migration by 0.7.0 or earlier has a sweep's form for good, and only the keys of its inputs tell the two apart. So has one that spends a reattached output or one of the genesis, whose lock needs version 2.
 A restored copy then refuses its exports until `wallet rescan --more-keys` has found the input, as the refusal says.
+
+**A second reader refutes "no safe fix",** by reading. The remedy is a search, which needs no judgement of the owner's, so the wallet could make it unasked. When `sweeps_unknown_keys` first holds in a restore, it would search the far keys for that transaction's inputs. Finding them proves a migration, and otherwise the refusal stays.
+That costs up to 8 MB and an hour, which a stranger can cause once by paying a change address, and it must not stop signing as a rescan does. It misses a key that is over 50,000 further out. It is not built.
+
+Fetching the inputs' parents would be cheaper, but providers keep no index of txids. A missing tag would tell only some older releases' migrations apart, and other software can drop one.
