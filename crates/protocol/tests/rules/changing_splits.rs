@@ -2,6 +2,7 @@
 //!
 //! `SPLIT_SEEDS=FIRST..END` plays other seeds.
 
+use kestrel_protocol::Reason;
 use kestrel_protocol::limits::HEARTBEAT;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -130,7 +131,22 @@ fn play_with_unproven_tips(seed: u64) -> Result<(), &'static str> {
     split(bench, &all, false);
     bench.change(0..7, |it| (it.tip, it.is_unrelayed, it.teases) = ("v21".into(), false, false));
     watch(bench, 600)?;
-    if bench.shows() == Ok("v21") { Ok(()) } else { Err("it does not follow the valid chain") }
+    let mut tip = "v21";
+    // The blocks are all as old as the run, and a few seeds sleep until that is too old to show.
+    if bench.shows() == Err(Reason::ChainQuiet)
+        && bench.status.is_some_and(|status| status.block == bench.block(tip).id())
+    {
+        bench.mine("v", tip);
+        tip = "v22";
+        bench.reach(0..7, tip);
+        watch(bench, 600)?;
+    }
+    if bench.shows() == Ok(tip) { Ok(()) } else { Err("it does not follow the valid chain") }
+}
+
+#[test]
+fn a_run_that_outlasts_its_blocks_follows_the_next_one() {
+    assert_eq!(play_with_unproven_tips(110_026_300), Ok(()));
 }
 
 #[test]
