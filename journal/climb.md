@@ -30,7 +30,7 @@ Every run here has seed 1, `--size small --proofs off` and packets of up to 1,50
 
 - **The jam on nine machines needs starved processors as well as bad links.** We had blamed the links. With the same links and four times the cores, 0.7.0 keeps every promise too. The servers had eight cores in place of six, and the machines' processors differed.
 - Where hosts are starved, the new build halves the dials and buys for most. It still breaks promise 2, so [the bug](bugs/late-heartbeats-jam-the-fleet.md) stays open.
-- **Where only the links are bad, the new build was a fifth to two fifths slower.** We suspect QUIC's smaller window, which [cost about as much](the-jam.md) at 20% loss on one machine. We did not trace it.
+- **Where only the links are bad, the new build was a fifth to two fifths slower.** We suspect QUIC's smaller window, which [cost about as much](the-jam.md) at 20% loss on one machine. [It explains only a part](large-checks.md#the-window-explains-only-part-of-the-jams-slowdown).
 
 We climbed at 25 nodes to a core or so, where the rehearsal had held.
 
