@@ -22,17 +22,19 @@ npm run --silent lint
 
 # The page's tests drive the binary that this builds.
 cargo test --workspace --locked --no-run
-if [ "$(nproc 2>/dev/null || echo 1)" -lt 8 ]; then
-  cargo test --workspace --locked --no-fail-fast
-  npm test --silent
-else
-  # Both mostly wait for networks of their own, so with cores to spare they run side by side.
-  # The page's results wait in the pipe.
-  npm test --silent 2>&1 | {
-    cargo test --workspace --locked --no-fail-fast </dev/null || status=$?
-    cat
-    exit "${status:-0}"
-  }
-fi
-tests/open-bugs/run "${CARGO_TARGET_DIR:-target}/debug/kestrel"
-scripts/planted-faults.sh --quick
+
+# The planted faults are builds and modelled runs, which no delay can change. They get what the tests leave of the cores.
+planted=$(mktemp)
+set -m
+nice -n 19 scripts/planted-faults.sh --quick </dev/null >"$planted" 2>&1 &
+planting=$!
+set +m
+trap 'kill -- "-$planting" 2>/dev/null || true; rm "$planted"' EXIT
+
+status=0
+cargo test --workspace --locked --no-fail-fast || status=$?
+npm test --silent || status=$?
+tests/open-bugs/run "${CARGO_TARGET_DIR:-target}/debug/kestrel" || status=$?
+wait "$planting" || status=$?
+cat "$planted"
+exit "$status"

@@ -15,7 +15,7 @@ import { wording } from "./wording.js";
 
 describe(
   "the page beside litecoind",
-  { concurrency: Math.ceil(availableParallelism() / 8) },
+  { concurrency: Math.ceil(Math.min(availableParallelism(), 16) / 4) },
   () => {
     const browser = launch();
     after(async () => (await browser).close());

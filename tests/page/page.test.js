@@ -18,8 +18,9 @@ import { slips } from "./slips.js";
 import { watching } from "./watching.js";
 import { World } from "./world.js";
 
-// The parts have wallets of their own and mostly wait for blocks, so with cores to spare they run side by side.
-const concurrency = availableParallelism() >= 8;
+// The parts have wallets of their own and mostly wait for blocks, so they run side by side.
+// Each has its own nodes and tabs, which take up to two cores as they start.
+const concurrency = Math.ceil(availableParallelism() / 2);
 const inOrder = { concurrency: 1 };
 
 describe("the page", { concurrency }, () => {
