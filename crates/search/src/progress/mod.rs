@@ -183,7 +183,7 @@ impl Search {
 
     /// Counts nothing as searched with `provider`, and so nothing as sure, until it or a stand-in has vouched.
     pub(crate) fn start_again(&mut self, provider: ProviderKey, genesis: u32) {
-        let start = self.start(genesis).min(self.position.front);
+        let start = self.floor(genesis).min(self.position.front);
         self.position.cursors.insert(provider, start);
         self.findings.seen_before = self.findings.seen_before.min(start);
         self.sure.forget_above(start);
@@ -408,10 +408,12 @@ impl Search {
         self.born = self.born.map(|born| born.min(last.saturating_add(FINAL_DEPTH)));
     }
 
-    /// Has the block at `height` and all later ones searched again, unless it is older than the first.
+    /// Has the block at `height` and all later ones searched again. If it lies in a gap, only by those that have it.
     pub fn repeat_from(&mut self, height: u32) {
         if self.covers(height) {
             self.fall_back(height.saturating_sub(1));
+        } else {
+            self.repeat_lost_from(height);
         }
     }
 
@@ -425,6 +427,9 @@ impl Search {
         self.revisiting.clear();
         self.findings.skipped.retain(|_, from| *from < height);
         self.findings.lost.take_if(|lost| height <= lost.start);
+        if let Some(lost) = self.lost().filter(|lost| height <= lost.end) {
+            self.repeat_lost_from(lost.start);
+        }
         self.position.rescanning_from = Some(self.searched() + 1);
         self.position.first = self.position.first.min(Some(height));
     }

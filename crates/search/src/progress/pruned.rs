@@ -54,6 +54,20 @@ impl Search {
         Some(lost.end)
     }
 
+    /// The wallet watches more than when some providers were searched in the gap, from `height` on. Their word
+    /// would count once another has closed it.
+    pub(super) fn repeat_lost_from(&mut self, height: u32) {
+        let Some(below) = self.lost_below() else { return };
+        let last = height.saturating_sub(1);
+        for key in &self.enrolled {
+            let had_some = self.sure.lacked.get(key).is_none_or(|&lacked| lacked + 1 < below);
+            if had_some && self.cursor(key) > last {
+                self.position.cursors.insert(*key, last);
+            }
+        }
+        self.forget_above(last);
+    }
+
     /// False if `provider` is known to lack the block at `height`.
     pub(crate) fn may_have(&self, provider: &ProviderKey, height: u32) -> bool {
         self.pruned.get(provider).is_none_or(|&first| first <= height)
@@ -98,7 +112,9 @@ impl Search {
         for key in stuck {
             let (from, last) = (self.cursor(key) + 1, self.pruned[key] - 1);
             if last <= reached {
-                self.findings.skipped.entry(*key).or_insert(from);
+                // A fork or a new coin may have taken it back below the blocks that it first lacked.
+                let skipped = self.findings.skipped.entry(*key).or_insert(from);
+                *skipped = from.min(*skipped);
                 self.position.cursors.insert(*key, last);
                 let lacked = self.sure.lacked.entry(*key).or_default();
                 *lacked = last.max(*lacked);

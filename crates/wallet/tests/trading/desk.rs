@@ -80,7 +80,7 @@ pub fn script(world: &World, address: &str) -> ScriptBuf {
     }
 }
 
-fn pay(world: &mut World, desk: &mut Trader, index: u32, sats: u64, tokens: u64) -> OutPoint {
+pub fn pay(world: &mut World, desk: &mut Trader, index: u32, sats: u64, tokens: u64) -> OutPoint {
     let to = give(desk, Some(index), "").unwrap();
     let address = if tokens > 0 { to.token_address } else { to.coin_address };
     world.pay(&script(world, &address), sats, tokens)

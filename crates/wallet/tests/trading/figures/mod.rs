@@ -9,6 +9,7 @@ mod hidden;
 mod laggards;
 mod liars;
 mod long_gaps;
+mod lost_blocks;
 mod monitored;
 mod newcomers;
 mod older;
