@@ -86,3 +86,13 @@ The runs took 219 core-hours, of which 168 went on the 10,000 nodes.
 `liars` ran on `3f01e76a` with 200,000 nodes at the small size, in 57 core-minutes. Every promise held, and its p99 was 2.04 s against a target of 2.
 
 `storm-release` was begun at that size and stopped. It played 196 million events in 17.5 core-minutes, with 4,800 nodes started. At that rate the fleet needs over 12 core-hours, and [about 62 GB](home-storm.md).
+
+## Twenty thousand nodes
+
+Header sync has been rebuilt since those runs. One machine holds about 150 nodes with cores to spare, so these need many:
+
+1. Does `home-fleet` still keep every promise at twice the size, with 20,000 real nodes that each stand for 10?
+2. What are the waits of a sample whose hosts and servers both have cores to spare?
+3. Why did one provider send 112 copies of a block, and to whom?
+
+A rehearsal with 1,680 nodes comes first, with the same roles, densities and links.
