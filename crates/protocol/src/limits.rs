@@ -429,6 +429,9 @@ pub(crate) const LEAST_CALL_WINDOW: usize = 2 * ANSWER_PART_BYTES;
 pub(crate) const CALLS_TIME: Duration = secs(1);
 /// The time is at least so many round trips. With one or less, the calls could never show the line to be quicker.
 pub(crate) const CALLS_ROUND_TRIPS: u32 = 3;
+/// A sounding waits this long for the line to run empty, and as long for the answers. One that fails rests for longer.
+pub(crate) const SOUNDING_STEP: Duration = secs(3);
+pub(crate) const SOUNDING_RETRY: Duration = secs(30);
 /// This many calls share that, so that the line does not stand idle for a callee that is silent or slow.
 pub(crate) const CALLS_AT_ONCE: usize = 4;
 /// However patient its service is, a call that is this far behind leaves its room to others.

@@ -50,6 +50,8 @@ pub struct Line {
     /// In bytes a second.
     rate: u64,
     pub round_trip: Duration,
+    /// When the round trip changes, and to what.
+    pub later_round_trip: Option<(Duration, Duration)>,
     loss: f64,
     rng: ChaCha8Rng,
     credit: i64,
@@ -99,6 +101,7 @@ impl Line {
             flying: VecDeque::new(),
             rate,
             round_trip: ROUND_TRIP,
+            later_round_trip: None,
             loss,
             rng: ChaCha8Rng::seed_from_u64(seed),
             credit: 0,
@@ -133,6 +136,9 @@ impl Line {
 
     fn step(&mut self) {
         self.now += STEP;
+        if let Some((_, later)) = self.later_round_trip.take_if(|(at, _)| *at <= self.now) {
+            self.round_trip = later;
+        }
         while let Some((_, to, input)) = self.flying.pop_front_if(|(due, ..)| *due <= self.now) {
             self.give(to, input);
         }

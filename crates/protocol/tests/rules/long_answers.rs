@@ -118,7 +118,6 @@ fn a_fetch_speeds_up_on_a_quick_line_with_a_long_round_trip() {
 }
 
 #[test]
-#[should_panic(expected = "open bug risen-round-trip-keeps-small-window")]
 fn a_fetch_speeds_up_after_the_round_trip_has_grown_long() {
     let mut line = Line::new(6_250_000, 0.0, &[Honest; 6], 0);
     (0..6).for_each(|host| _ = line.ask(host, 500, Terms::SMALL));
@@ -126,8 +125,20 @@ fn a_fetch_speeds_up_after_the_round_trip_has_grown_long() {
     line.round_trip = 2 * SECOND;
     let terms = Terms { bytes: PIECE, urgency: Urgency::Newest, patience: 3 * SECOND };
     let outcome = fetch_on(terms, &mut line, 6, 100, 2_000 * SECOND);
-    let is_quick = outcome.takes < 30 * line.round_trip;
-    assert!(is_quick, "open bug risen-round-trip-keeps-small-window: {outcome:.1?}");
+    assert!(outcome.takes < 30 * line.round_trip, "{outcome:.1?}");
+}
+
+#[test]
+fn a_fetch_recovers_from_a_round_trip_that_grows_while_it_runs() {
+    let trips_taken = [1_200, 2_000].map(Duration::from_millis).map(|round_trip| {
+        let mut line = Line::new(1_250_000, 0.0, &[Honest; 6], 0);
+        let terms = Terms { bytes: PIECE, urgency: Urgency::Newest, patience: 3 * SECOND };
+        line.later_round_trip = Some((line.now + 2 * SECOND, round_trip));
+        let outcome = fetch_on(terms, &mut line, 6, 200, 200 * round_trip);
+        println!("{round_trip:?}: {outcome:.1?}");
+        outcome.takes.div_duration_f64(round_trip) as u32
+    });
+    assert!(trips_taken.iter().all(|trips| *trips < 50), "{trips_taken:?}");
 }
 
 /// Whether the call was late, whether its answer came whole, and how long it took to end.

@@ -9,6 +9,7 @@
 
 mod handshakes;
 mod meter;
+mod round_trip;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use self::handshakes::Handshakes;
 use self::meter::Meter;
+use self::round_trip::RoundTrip;
 use crate::PeerId;
 use crate::limits::{
     BUDGET_TIME, CALLS_ROUND_TRIPS, CALLS_TIME, DELIVERY_TIMEOUT, FULL_LINE_BYTES, HEDGE_AFTER,
@@ -59,8 +61,7 @@ pub(crate) struct Budget {
     history_held_until: Duration,
     lateness: Lateness,
     handshakes: Handshakes,
-    /// The least on this line, since a queue lengthens the others.
-    round_trip: Option<Duration>,
+    round_trip: RoundTrip,
 }
 
 impl Budget {
@@ -75,7 +76,17 @@ impl Budget {
 
     /// Calls keep asked what the line carries in this time.
     pub fn calls_time(&self) -> Duration {
-        CALLS_TIME.max(self.round_trip.unwrap_or_default() * CALLS_ROUND_TRIPS)
+        CALLS_TIME.max(self.round_trip.time() * CALLS_ROUND_TRIPS)
+    }
+
+    /// Whether the calls should sound the line. They can't empty one that carries blocks.
+    pub fn wants_sounding(&self) -> bool {
+        self.round_trip.is_in_doubt(self.rate())
+            && self.accounts.keys().all(|(_, class)| *class == Class::Calls)
+    }
+
+    pub fn on_sounded(&mut self, round_trip: Duration) {
+        self.round_trip.on_sounded(round_trip, self.rate());
     }
 
     /// Until then, answers are coming at half of the line's rate or more. Asking again would only add to the queue.
@@ -238,6 +249,7 @@ impl Budget {
     pub fn on_arrival(&mut self, now: Duration, bytes: usize) {
         let debtors = self.accounts.iter().map(|((peer, _), account)| (*peer, account.since));
         self.meter.on_arrival(now, bytes, debtors);
+        self.round_trip.follow(bytes, self.rate());
     }
 
     /// Comes before every input. Replies wait unread on a node that is short of processor time.
@@ -255,7 +267,7 @@ impl Budget {
     }
 
     pub fn on_round_trip(&mut self, took: Duration) {
-        self.round_trip = Some(self.round_trip.map_or(took, |least| least.min(took)));
+        self.round_trip.on_handshake(took);
     }
 
     pub fn on_closed(&mut self, peer: PeerId) {

@@ -129,3 +129,17 @@ fn long_messages_that_end_together_do_not_pass_for_a_quick_line() {
     }
     assert!((900_000..1_500_000).contains(&node.budget.rate()), "{}", node.budget.rate());
 }
+
+#[test]
+fn a_long_round_trip_stands_only_while_it_brings_speed_and_handshakes_are_not_quick() {
+    let (long, quick) = (Duration::from_secs(2), Duration::from_millis(80));
+    for (rate, quick_handshakes, stands) in
+        [(16_000, 0, false), (100_000, 2, true), (100_000, 3, false)]
+    {
+        let mut node = Node::on_line(16_000);
+        node.budget.on_sounded(long);
+        node.receive(0..8, rate, 25.0);
+        (0..quick_handshakes).for_each(|_| node.budget.on_round_trip(quick));
+        assert_eq!(node.budget.calls_time(), if stands { 3 * long } else { CALLS_TIME });
+    }
+}

@@ -46,6 +46,8 @@ pub(crate) struct Call {
     useful_until: Option<Duration>,
     arrears: Duration,
     pub is_reported_late: bool,
+    /// The first byte of a request that has yet to be answered, and when it was asked for.
+    timed: Option<(usize, Duration)>,
 }
 
 impl Call {
@@ -63,6 +65,7 @@ impl Call {
             useful_until: None,
             arrears: Duration::ZERO,
             is_reported_late: false,
+            timed: None,
         }
     }
 
@@ -140,8 +143,11 @@ impl Call {
         let so_far = (now - self.sent_at).max(Duration::from_millis(1));
         let share = budget.calls_time().div_duration_f64(so_far);
         let window = ((2.0 * self.received() as f64 * share) as usize).max(LEAST_CALL_WINDOW);
-        let unasked = self.length().unwrap_or(0).saturating_sub(self.allowed);
-        if self.owed() <= window / 2 { unasked.min(window - self.owed()) } else { 0 }
+        if self.owed() <= window / 2 { self.unasked().min(window - self.owed()) } else { 0 }
+    }
+
+    pub fn unasked(&self) -> usize {
+        self.length().unwrap_or(0).saturating_sub(self.allowed)
     }
 
     /// The callee is asked for the answer up to this length, and owes `ahead` bytes for other calls.
@@ -149,8 +155,15 @@ impl Call {
         if self.allowed == 0 {
             self.sent_at = now;
         }
+        self.timed.get_or_insert((self.allowed, now));
         (self.allowed, self.ahead) = (up_to, ahead);
         self.run_clock(now);
+    }
+
+    /// How long a request has waited, if its first byte has just come.
+    pub fn take_wait(&mut self, now: Duration) -> Option<Duration> {
+        let received = self.received();
+        self.timed.take_if(|(first, _)| *first < received).map(|(_, asked_at)| now - asked_at)
     }
 
     /// The callee has sent bytes for another call. Short answers pass those, and so have no such excuse.

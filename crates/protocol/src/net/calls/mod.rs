@@ -7,6 +7,7 @@
 mod call;
 mod host;
 mod lead;
+mod sounding;
 mod table;
 
 use std::time::Duration;
@@ -49,6 +50,7 @@ impl Machine {
                 self.dialler.gate.on_call_timed_out(self.out.now, provider);
             }
         }
+        self.calls.sound(&mut self.out);
         for id in self.calls.wanting_room(&self.out) {
             let room = self.calls.room_for(&self.out, id);
             let call = &self.calls[id];

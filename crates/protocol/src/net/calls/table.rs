@@ -8,11 +8,12 @@ use bytes::Bytes;
 
 use super::call::{Call, Stage};
 use super::lead::Lead;
+use super::sounding::Sounding;
 use crate::limits::{
     CALLS_AT_ONCE, LEAST_CALL_WINDOW, MAX_MESSAGE_BYTES, OPEN_CALLS, PROMPT_CALL_PLACES,
     PROMPT_CALL_WINDOW, SLOWEST_LINE, SNAPSHOT_CALL_GAP,
 };
-use crate::net::budget::{Class, time_at};
+use crate::net::budget::{Budget, Class, time_at};
 use crate::outbox::Outbox;
 use crate::timing::Alarm;
 use crate::{Callee, Event, Message, PeerId, ProviderId, Service, Urgency};
@@ -23,6 +24,9 @@ pub(crate) struct Calls {
     /// The same calls, in the order in which they get room.
     order: Vec<u64>,
     lead: Option<Lead>,
+    sounding: Sounding,
+    /// The requests in a row that have waited for so long that the round trip may be what limits the calls.
+    long_waits: usize,
     alarm: Alarm,
 }
 
@@ -103,6 +107,9 @@ impl Calls {
         if call.is_prompt() {
             return if call.length().is_none() { PROMPT_CALL_WINDOW } else { usize::MAX };
         }
+        if self.sounding.pauses_calls() {
+            return 0;
+        }
         let (mut owed, mut unbegun, mut is_alone) = (0, 0, true);
         for other in self.open.values().filter(|it| it.terms.urgency <= call.terms.urgency) {
             if other.owed() > 0 && out.now < other.holds_room_until(budget) {
@@ -111,8 +118,7 @@ impl Calls {
                 unbegun += if other.length().is_none() { other.owed() } else { 0 };
             }
         }
-        let whole = (budget.rate() as f64 * budget.calls_time().as_secs_f64()) as usize;
-        let whole = whole.max(CALLS_AT_ONCE * LEAST_CALL_WINDOW);
+        let whole = whole_room(budget);
         let mut room = whole.saturating_sub(owed);
         if call.terms.urgency == Urgency::Bulk {
             room = room.min(budget.room(out.now, Class::Calls).saturating_sub(unbegun));
@@ -122,6 +128,36 @@ impl Calls {
             _ if is_alone => whole / CALLS_AT_ONCE,
             0 => 0,
             room => room.clamp(LEAST_CALL_WINDOW, whole / CALLS_AT_ONCE),
+        }
+    }
+
+    /// Takes a sounding's next step, if one is due.
+    pub(super) fn sound(&mut self, out: &mut Outbox) {
+        let (now, is_wanted) = (out.now, out.budget.wants_sounding());
+        let is_due = is_wanted && self.long_waits >= CALLS_AT_ONCE;
+        match self.sounding {
+            Sounding::Resting { until } if now < until || !is_due => return,
+            _ if now >= self.sounding.fails_at() => return self.sounding = Sounding::failed(now),
+            Sounding::Listening { .. } => return,
+            _ if !is_wanted => return self.sounding = Sounding::failed(now),
+            _ => {}
+        }
+        let flowing = self.open.values().filter(|it| now < it.holds_room_until(&out.budget));
+        let owed: usize = flowing.map(Call::owed).sum();
+        let begun = self.open.iter().filter(|(_, it)| it.unasked() > 0);
+        let mut begun: BTreeMap<_, _> =
+            begun.filter_map(|(id, it)| Some((it.peer?, *id))).collect();
+        if !self.sounding.pauses_calls() {
+            // A line that has just proved thin has a long queue, which urgent calls must not wait for.
+            if begun.len() < 2 || owed > 2 * whole_room(&out.budget) {
+                return;
+            }
+            self.sounding = Sounding::Draining { since: now };
+        }
+        if owed == 0 {
+            begun.retain(|peer, _| self.to(*peer).all(|call| call.owed() == 0));
+            begun.values().for_each(|id| self.ask_for_more(out, *id, 1));
+            self.sounding = Sounding::listening(now, begun.into_keys().collect());
         }
     }
 
@@ -173,6 +209,7 @@ impl Calls {
 
     fn on_delivery(&mut self, out: &mut Outbox, peer: PeerId, id: u64, bytes: usize) {
         out.budget.on_delivery(out.now, peer, Class::Calls, bytes);
+        self.sounding.on_delivery(out.now, &mut out.budget, peer);
         for (_, other) in
             self.open.iter_mut().filter(|(it, call)| **it != id && call.peer == Some(peer))
         {
@@ -215,6 +252,10 @@ impl Calls {
         if !is_taken {
             self.abandon(out, id);
             return Some(service);
+        }
+        if let Some(wait) = call.take_wait(out.now) {
+            let is_long = 3 * wait > 2 * out.budget.calls_time();
+            self.long_waits = if is_long { self.long_waits + 1 } else { 0 };
         }
         let whole = call.take_whole();
         self.on_delivery(out, peer, id, bytes.len());
@@ -309,6 +350,13 @@ impl Calls {
         });
         let room_at = out.budget.room_at(out.now, Class::Calls);
         self.alarm = Alarm::silent();
-        times.chain([room_at]).filter(|at| *at > out.now).for_each(|at| self.alarm.set(at));
+        let times = times.chain([room_at, self.sounding.fails_at()]);
+        times.filter(|at| *at > out.now).for_each(|at| self.alarm.set(at));
     }
+}
+
+/// What the calls of one urgency may be owed together.
+fn whole_room(budget: &Budget) -> usize {
+    let carried = (budget.rate() as f64 * budget.calls_time().as_secs_f64()) as usize;
+    carried.max(CALLS_AT_ONCE * LEAST_CALL_WINDOW)
 }
