@@ -138,6 +138,7 @@ impl Rescue {
         providers: &mut ProviderVisits,
     ) {
         let (now, has_supplier) = (view.now, view.peers.values().any(Peer::supplies));
+        let is_unoffered = || view.downloads.awaits_unoffered_block();
         let is_promising = |(_, peer): (_, &Peer)| {
             let is_opening = peer.errand != Errand::Call && !peer.is_greeted();
             is_opening && !plan.alarm.reached(now, peer.since + SLOW_DIAL)
@@ -154,8 +155,11 @@ impl Rescue {
             // A node that is short of processor time gains little from a quicker source.
             let due = since
                 + view.lateness.stretch(patience, TURNS_PER_BLOCK).min(LONGEST_NEW + self.delay);
-            // No rescue would get a block through a full line sooner, unless a liar is what fills it.
-            let is_held = view.downloads.starved_since().is_some() && !is_starved;
+            // No rescue would get an offered block through a full line sooner, unless a liar is what fills it.
+            let is_held = view.downloads.starved_since().is_some()
+                && !is_starved
+                && now < line_full_until
+                && !is_unoffered();
             let free_at = if is_held { line_full_until } else { Duration::ZERO };
             (due.min(self.deserted_at(view, plan, since)).max(free_at), LONGEST_RETRY)
         } else {
@@ -183,7 +187,7 @@ impl Rescue {
         let ends = |since| [NEW_FOR, LONGEST_NEW].map(|ration| since + ration + self.delay);
         let unrationed = stuck_since.into_iter().flat_map(ends).find(|at| *at > now);
         self.rescues.next = self.rescues.next.min(unrationed.unwrap_or(Duration::MAX));
-        if is_line_slow && stuck_since.is_some() {
+        if is_line_slow && stuck_since.is_some() && !is_unoffered() {
             self.rescues.next = now + jitter(plan.rng, LONGEST_RETRY);
         }
         plan.alarm.set(self.rescues.next);

@@ -160,6 +160,14 @@ impl Scheduler {
         self.starved_since
     }
 
+    /// Whether the ledger waits for a block that no peer offers, so that none of it is in the line's queue.
+    pub fn awaits_unoffered_block(&self) -> bool {
+        let awaited = self.awaited.filter(|(height, _)| !self.is_left_to_run(*height));
+        awaited.and_then(|(height, _)| self.wanted.get(&height)).is_some_and(|wanted| {
+            self.suppliers.values().all(|it| (wanted.offered_by(it) & wanted.missing()).is_empty())
+        })
+    }
+
     /// How many blocks the download may run ahead of the ledger.
     fn lookahead(&self) -> u32 {
         (AHEAD_BYTES / self.bundle_bytes).clamp(1, AHEAD_BLOCKS) as u32

@@ -355,7 +355,6 @@ fn a_node_that_runs_late_gives_live_relays_half_a_minute_before_it_turns_to_a_pr
 }
 
 #[test]
-#[should_panic(expected = "open bug snapshot-holds-quicker-replay")]
 fn pieces_from_slow_relays_do_not_keep_a_node_from_asking_a_provider_for_a_block_that_they_lack() {
     const PIECE: usize = 32_000;
     let [without_pieces, with_pieces] = [0, 2].map(|senders| {
@@ -377,7 +376,7 @@ fn pieces_from_slow_relays_do_not_keep_a_node_from_asking_a_provider_for_a_block
         leaf.rescues
     });
     assert!(without_pieces > 0);
-    assert!(with_pieces > 0, "open bug snapshot-holds-quicker-replay");
+    assert!(with_pieces > 0);
 }
 
 #[test]
