@@ -210,6 +210,16 @@ fn a_host_cannot_sit_on_one_call_behind_those_that_it_answers() {
 }
 
 #[test]
+fn a_call_that_times_out_before_its_first_part_is_withdrawn() {
+    let mut bench = crate::bench::Bench::synced(1);
+    let (to, service, body) = (Callee::Provider(0), Service::Wallet, Default::default());
+    bench.give(Input::Command(Command::Ask { call: 1, to, service, body, terms: bulk(PIECE) }));
+    bench.wait(CALL_TIMEOUT.as_secs() + 1);
+    assert_eq!(bench.ended_calls, [(1, false)]);
+    assert!(bench.sent.contains(&Message::Withdraw { call: 1 }));
+}
+
+#[test]
 fn hosts_that_stall_in_their_answers_hold_up_no_prompt_call_and_no_other_for_long() {
     for (terms, within) in [(Terms::SMALL, SECOND), (bulk(1_000_000), 4 * SECOND)] {
         let mut hosts = [Trickles(8_000); 9];

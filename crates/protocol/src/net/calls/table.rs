@@ -277,9 +277,10 @@ impl Calls {
         }
     }
 
-    /// Fails a call, and stops a callee that has begun to answer.
+    /// Fails a call, and stops a callee that has had the question.
     fn abandon(&mut self, out: &mut Outbox, id: u64) {
-        if let Some(peer) = self.peer_of(id).filter(|_| self[id].length().is_some()) {
+        let is_asked = |call: &Call| matches!(call.stage, Stage::Sent | Stage::Receiving { .. });
+        if let Some(peer) = self.peer_of(id).filter(|_| is_asked(&self[id])) {
             out.send(peer, Message::Withdraw { call: id });
         }
         self.end(out, id, None);
