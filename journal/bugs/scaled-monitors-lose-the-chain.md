@@ -1,7 +1,7 @@
 # scaled-monitors-lose-the-chain: at three times the scaled fleet, monitors fall behind and no wallet has a total for two minutes
 
-- **State:** open
-- **Test:** none in CI, since 300 nodes don't show it. Run `scaled-wake-30` in the model with `scale = 600` and `--nodes 1000 --size full`, which takes 3 minutes
+- **State:** fixed
+- **Test:** `lab/model/tests/monitors.rs::a_scaled_monitor_keeps_up_on_a_line_that_has_room_for_its_callers`, and `crates/protocol/tests/rules/monitors.rs::a_large_fleet_leaves_monitors_that_are_behind_alone_until_relays_bring_their_roots`. For the whole case, run `scaled-wake-30` in the model with `scale = 600` and `--nodes 1000 --size full`, which takes 3 minutes
 - **Found by:** the model
 
 The wake's p99 is 127 s, and was 154 s on an earlier build, against a target of 60. It was 51 s while a lapse still made a total sure. No answer is wrong.
@@ -11,4 +11,7 @@ The line is full before any node asks. Two monitors were over 20 blocks behind w
 
 With those 136 kbit/s added back, the same build takes 49, 81 and 70 s with seeds 1 to 3, where the earlier rule took 51, 65 and 63 s. What remains is a slower tail of the tokens, which is not traced. [The journal](../home-storm.md#why-the-wake-at-three-times-the-scale-was-slow) has the runs.
 
-**To do.** The lab should weigh only a monitor's callers. That eases every scaled test, so it needs a second reader. A real monitor that falls behind beside a full fleet would still get those questions.
+**Fix.** The model weighs only a monitor's callers, as real runs do. The connections that the monitor has dialled, and its own datagrams, count once. That eases every scaled test in the model.
+In a network that takes turns, a waiting wallet asks again only after 2 minutes while it knows of no two monitors with a root within 2 blocks of its target. Relays bring such roots, which ends that pause.
+
+**Cost.** If the monitors were behind or did not answer, and all of a wallet's relays then withhold their roots, the wallet can wait 2 minutes in place of 12 to 30 s. Their word against a provider's root can come as much later.

@@ -67,6 +67,8 @@ pub struct World {
     pub carriers: Carriers,
     /// The providers', then the nodes', then the monitors'.
     pub places: Vec<Place>,
+    /// How many nodes each stands for. The servers' lines are slower by that.
+    pub scale: u32,
     /// In a home world, the kernels' TCP. Elsewhere connections have no windows and lose nothing.
     pub tcp: Option<Tcp>,
     /// The hosts that a partition has moved, and their sides. All others are on side 0.
@@ -149,6 +151,7 @@ impl World {
             store: past.options.clone(),
             watched: past.oracle.watched.clone(),
             places: providers.chain(nodes).chain(monitors).collect(),
+            scale,
             tcp: timeline.homes.as_ref().map(|homes| homes.tcp),
             sides: BTreeMap::new(),
             erratic: settings.erratic,

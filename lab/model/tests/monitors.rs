@@ -40,7 +40,12 @@ fn step(at_s: f64, keys: &str) -> String {
 }
 
 fn outcome_of(monitors: u32, steps: &[String]) -> Outcome {
-    let scenario = format!("[homes]\nmonitors = {monitors}\n{WORLD}{}", steps.concat());
+    scaled_outcome_of(1, monitors, steps)
+}
+
+fn scaled_outcome_of(scale: u32, monitors: u32, steps: &[String]) -> Outcome {
+    let world = WORLD.replace("[run]", &format!("[run]\nscale = {scale}"));
+    let scenario = format!("[homes]\nmonitors = {monitors}\n{world}{}", steps.concat());
     let options = Options { mode: Mode::Model, nodes: Some(20), seed: 1, size: None };
     let timeline = Timeline::parse("test", &scenario, options).unwrap();
     play(&timeline, &Settings::new(&timeline)).unwrap()
@@ -102,6 +107,19 @@ fn two_sound_monitors_are_enough_and_one_is_not() {
         });
         assert!(two <= 3.0 && one >= 45.0, "{fault}: {two} and {one} s");
     }
+}
+
+/// The line is a fifth of what a monitor's own soundings take, and so stands for 2 Mbit/s.
+#[test]
+fn a_scaled_monitor_keeps_up_on_a_line_that_has_room_for_its_callers() {
+    let line = "down_mbit = 0.02; up_mbit = 0.02; round_trip_ms = 80";
+    let steps = [
+        step(1.0, &format!("do = 'line'; monitors = 'all'; {line}")),
+        step(1.0, "do = 'pause'; providers = [3]"),
+        step(25.0, "do = 'mine'; blocks = 11"),
+    ];
+    let report = scaled_outcome_of(100, 3, &steps).report;
+    assert!(report.passed() && report.waits["wake"].p50_s <= 10.0, "{report}");
 }
 
 #[test]

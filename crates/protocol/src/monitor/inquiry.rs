@@ -121,9 +121,12 @@ impl Inquiry {
     }
 
     /// Whether to ask now. The pauses grow with the wait, so a fleet that is stuck asks little.
-    fn ask(&mut self, now: Duration, turns: Turns, alarm: &mut Alarm) -> bool {
+    ///
+    /// A large fleet's questions would keep monitors behind that are so, and relays tell when those have caught up.
+    fn ask(&mut self, now: Duration, turns: Turns, are_behind: bool, alarm: &mut Alarm) -> bool {
         let (least, most) = INQUIRY_PAUSES;
         let pause = |at: Duration| match self.awaited().is_empty() {
+            false if are_behind && turns.are_taken() && at >= self.waits_since => Some(most),
             false => Some((at.saturating_sub(self.waits_since) / 4).clamp(least, most)),
             true => (!self.unproved.is_empty()).then_some(INQUIRY_RENEWAL),
         };
@@ -169,7 +172,8 @@ impl Machine {
         {
             self.out.event(Event::ProvidersChanged);
         }
-        if self.monitor.is_none() && self.inquiry.ask(now, turns, alarm) {
+        let are_behind = !self.monitors_roots.keep_up_with(self.target.height());
+        if self.monitor.is_none() && self.inquiry.ask(now, turns, are_behind, alarm) {
             self.call_monitors();
         }
     }

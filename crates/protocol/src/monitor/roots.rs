@@ -182,6 +182,12 @@ impl Roots {
         before != (self.agreed, self.unanimous)
     }
 
+    /// Whether enough monitors are known to have a root of about this height. Only those could end a wallet's wait.
+    pub fn keep_up_with(&self, height: u32) -> bool {
+        let is_recent = |it: &Held| it.root.block.height >= height.saturating_sub(MAX_LAG);
+        self.words.iter().filter(|it| it.held.iter().any(is_recent)).count() >= MONITORS_NEEDED
+    }
+
     /// The current ones of each monitor, for a peer that subscribes.
     pub fn held(&self, target: &Chain) -> Option<Message> {
         let roots = Vec::from_iter(self.words.iter().flat_map(|it| it.current(target)));

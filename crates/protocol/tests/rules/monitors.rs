@@ -643,6 +643,25 @@ fn a_wallet_that_waits_for_a_root_asks_the_monitors_ever_less_often_and_stops_wi
 }
 
 #[test]
+fn a_large_fleet_leaves_monitors_that_are_behind_alone_until_relays_bring_their_roots() {
+    let mut bench = Bench::new(ROSTER);
+    (bench.blocks.monitors, bench.blocks.poll_window) = (3, Duration::from_secs(14));
+    bench.providers.iter_mut().for_each(|script| script.tip = "a6".into());
+    bench.restart();
+    bench.wait(30);
+    let before = bench.reports_asked_of_first_monitor();
+    bench.doubt(&[0]);
+    bench.wait(90);
+    assert_eq!(bench.reports_asked_of_first_monitor() - before, 1);
+    let root = Root { first: 1, block: bench.block("a6").id(), hash: [1; 32] };
+    let sign = |it| SignedRoot::new(root, &bench.blocks.rules(ROSTER), &monitor_key(it)).unwrap();
+    let roots = Vec::from_iter((0..2).map(sign));
+    bench.relay(0, Message::Monitor(MonitorMessage::Roots(roots)));
+    bench.wait(15);
+    assert_eq!(bench.reports_asked_of_first_monitor() - before, 2);
+}
+
+#[test]
 fn a_root_is_the_monitors_only_if_two_report_it_and_none_that_keeps_up_another() {
     let blocks = Bench::arriving(0..0, hang);
     let root =

@@ -49,7 +49,7 @@ impl Bench {
         let path = Path::new(&Line { loss: 0.0, ..line }, &line);
         let uplink = |host| {
             let mut uplink = Uplink::new(SmallRng::seed_from_u64(seed * 100 + host));
-            (0..SENDERS as u64).for_each(|it| uplink.open(PeerId(it), Flow::new(control, path)));
+            (0..SENDERS as u64).for_each(|it| uplink.open(PeerId(it), Flow::new(control, path), 1));
             (uplink, Pipe::new(20_000_000))
         };
         Bench {

@@ -29,6 +29,8 @@ struct Queued<T> {
 
 struct Sender<T> {
     flow: Flow,
+    /// So many of its bytes take the line's time for one.
+    discount: u64,
     queue: VecDeque<Queued<T>>,
     /// How many of those messages have been sent once.
     sent: usize,
@@ -52,8 +54,15 @@ impl<T> Uplink<T> {
         Self { senders: LiteMap::new(), turns: BinaryHeap::new(), turns_given: 0, rng }
     }
 
-    pub fn open(&mut self, peer: PeerId, flow: Flow) {
-        let sender = Sender { flow, queue: VecDeque::new(), sent: 0, turn: None, is_closed: false };
+    pub fn open(&mut self, peer: PeerId, flow: Flow, discount: u64) {
+        let sender = Sender {
+            flow,
+            discount,
+            queue: VecDeque::new(),
+            sent: 0,
+            turn: None,
+            is_closed: false,
+        };
         self.senders.insert(peer, Box::new(sender));
     }
 
@@ -97,7 +106,8 @@ impl<T> Uplink<T> {
                 continue;
             };
             sender.turn = None;
-            if let Some(left) = sender.flow.transmit(now, &mut self.rng, |it| pipe.send(now, it)) {
+            let send = |bytes: u64| pipe.send(now, bytes.div_ceil(sender.discount));
+            if let Some(left) = sender.flow.transmit(now, &mut self.rng, send) {
                 sender.note_progress(peer, left, &mut report);
             }
             sender.line_up(now, peer, &mut self.turns, &mut self.turns_given);

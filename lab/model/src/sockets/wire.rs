@@ -1,8 +1,8 @@
 //! Carries packets over a host's line.
 
 use kestrel_protocol::{Input, PeerId, Transport};
-use kestrel_scenario::Line;
 use kestrel_scenario::flow::Flow;
+use kestrel_scenario::{Host, Line};
 use rand::{SeedableRng, rngs::SmallRng};
 
 use super::{End, Packet, reaches};
@@ -33,6 +33,13 @@ pub struct Wire {
     shares: Option<Box<Shares>>,
     /// Only a provider among homes has one, since no other host is called by the whole fleet so often.
     overflow: Option<Box<Overflow>>,
+    /// A scaled line weighs each byte as the whole fleet's. A monitor's own questions and connections don't grow with
+    /// the fleet, so their bytes are divided by this.
+    own_discount: u64,
+}
+
+fn is_dialled(peer: PeerId) -> bool {
+    peer != PeerId::accepted(peer.0 / 2)
 }
 
 fn bits_per_s(mbit: f64) -> u64 {
@@ -53,7 +60,15 @@ impl Wire {
             overflow: (world.tcp.is_some() && world.is_provider(id)).then(|| {
                 Box::new(Overflow::new(SmallRng::from_seed(world.draw("overflow", id, 0))))
             }),
+            own_discount: match world.host(id) {
+                Host::Monitor(_) => world.scale.into(),
+                Host::Provider(_) | Host::Node(_) => 1,
+            },
         }
+    }
+
+    fn discount(&self, is_own: bool) -> u64 {
+        if is_own { self.own_discount } else { 1 }
     }
 
     pub fn set_line(&mut self, now: Nanos, line: &Line) {
@@ -89,16 +104,23 @@ impl Wire {
         packet: Packet,
         context: &mut Context,
     ) -> Nanos {
-        let left = self.uplink.send(context.now, on_the_wire(packet.bytes()));
+        let is_own = matches!(packet, Packet::Question { .. } | Packet::Open { .. });
+        let bytes = on_the_wire(packet.bytes()).div_ceil(self.discount(is_own));
+        let left = self.uplink.send(context.now, bytes);
         context.send(to, left + delay, Event::Packet { packet, began: left + delay });
         left
     }
 
     pub(super) fn open(&mut self, peer: PeerId, to: End, context: &Context) {
+        let discount = self.discount(is_dialled(peer));
         if let Some((shares, control)) =
             self.shares.as_mut().zip(context.world.control(to.transport))
         {
-            shares.up.open(peer, Flow::new(control, context.world.path(context.id, to.host)));
+            shares.up.open(
+                peer,
+                Flow::new(control, context.world.path(context.id, to.host)),
+                discount,
+            );
         }
     }
 
@@ -207,7 +229,9 @@ impl Wire {
 
     /// Returns a packet that reaches the line now, and when it is whole, unless it must wait its turn.
     pub fn arrive(&mut self, now: Nanos, packet: Packet, began: Nanos) -> Option<(Packet, Nanos)> {
-        let (peer, bytes) = (packet.peer(), on_the_wire(packet.bytes()));
+        let peer = packet.peer();
+        let is_own = peer.is_some_and(is_dialled) || matches!(packet, Packet::Reply { .. });
+        let bytes = on_the_wire(packet.bytes()).div_ceil(self.discount(is_own));
         let Some(shares) = &mut self.shares else {
             return Some((packet, self.downlink.receive(now, bytes)));
         };
