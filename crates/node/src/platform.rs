@@ -39,11 +39,13 @@ pub fn limit_unsent(_: &TcpStream, _: u32) -> std::io::Result<()> {
     Ok(())
 }
 
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+
 /// Bounds TCP's back-off, which on a lossy line leaves a flow silent for tens of seconds. It needs Linux 6.15.
 #[cfg(any(target_os = "linux", target_os = "android"))]
 pub fn limit_back_off(socket: socket2::SockRef, longest: Duration) -> std::io::Result<()> {
     use std::os::fd::AsRawFd;
-    const TCP_RTO_MAX_MS: libc::c_int = 44;
     let (socket, ms) = (socket.as_raw_fd(), longest.as_millis() as libc::c_int);
     let (value, size) = ((&raw const ms).cast(), size_of_val(&ms) as libc::socklen_t);
     // SAFETY: the socket is open, and the kernel only reads `size` bytes of `ms`, which is live.
@@ -204,4 +206,31 @@ pub fn detect_dead_peer(stream: &TcpStream, after: Duration) -> std::io::Result<
     socket.set_tcp_keepalive(
         &socket2::TcpKeepalive::new().with_time(after / 2).with_interval(after / 6),
     )
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    /// `None` on a kernel that has no such bound.
+    fn longest_back_off(socket: &impl AsRawFd) -> Option<Duration> {
+        let (mut ms, mut size): (libc::c_int, libc::socklen_t) = (0, 4);
+        let (socket, value) = (socket.as_raw_fd(), (&raw mut ms).cast());
+        // SAFETY: the socket is open, and the kernel writes at most `size` bytes to `ms`, which is live.
+        #[expect(unsafe_code)]
+        let result = unsafe {
+            libc::getsockopt(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, &mut size)
+        };
+        (result == 0).then(|| Duration::from_millis(ms as u64))
+    }
+
+    #[tokio::test]
+    async fn a_dialled_connection_repeats_within_a_second_where_the_kernel_allows() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let dialled = crate::hooks::Tcp::connect(listener.local_addr().unwrap()).await.unwrap();
+        let expected = longest_back_off(&listener).map(|_| Duration::from_secs(1));
+        assert_eq!(longest_back_off(&dialled), expected);
+    }
 }
