@@ -8,7 +8,7 @@ No release had it. This is the rest of [long-round-trip-collapses-calls](long-ro
 
 **Cause.** The budget kept the least handshake ever, until the node moved to another line. One near peer among far ones did the same.
 
-**Fix.** Calls that wait long [sound the line](../../docs/spec/swarm.md#calls): they let it run empty, and time one byte from each callee. No single callee decides the result. It changes no peer's deadline, and is dropped unless it brings more speed.
+**Fix.** Calls that wait long [sound the line](../tuning.md#calls): they let it run empty, and time one byte from each callee. No single callee decides the result. It changes no peer's deadline, and is dropped unless it brings more speed.
 
 We ruled out two simpler ways on paper. The least of recent waits includes the node's own queue, so on a thin line the window would triple in each round. Subtracting the time of the bytes ahead always leaves zero, since the rate is measured by those same bytes.
 

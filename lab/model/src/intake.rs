@@ -43,7 +43,9 @@ impl Intake {
         let purpose = match packet {
             Packet::Data { message, .. } => match message {
                 RunPart { .. } | Bundle { .. } | Outline { .. } | Slice { .. } => Purpose::Unused,
-                Headers { .. } | Tip { .. } | Advance { .. } => Purpose::Headers,
+                Headers { .. } | HeadersPart { .. } | Tip { .. } | Advance { .. } => {
+                    Purpose::Headers
+                }
                 Statements(_) => Purpose::Statements,
                 Answer { .. } | AnswerPart { .. } => Purpose::Lookups,
                 _ => Purpose::Other,

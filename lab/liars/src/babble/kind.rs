@@ -89,5 +89,6 @@ kinds! {
     AnswerPart: 1,
     More: 1,
     Withdraw: 1,
+    HeadersPart: 1,
     Unknown: 1,
 }
