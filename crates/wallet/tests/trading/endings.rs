@@ -167,3 +167,18 @@ fn the_fees_of_a_days_trades_cover_what_their_offers_go_on_to_pay() {
     assert_eq!(fees(&seller), foreseen + sold.fee.unwrap().0, "a sale returns the reserve");
     assert_eq!(seller.wallet.trading_fees_since(NOW + 1), Units(0));
 }
+
+/// A trade token may pay that sum and an ordinary fee for a cancellation, however high the day's fees are.
+#[test]
+fn a_refused_cancellation_does_not_raise_what_its_offer_can_cost_anyhow() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (id, offer) = seller.list(&mut world, 100, 9_000);
+    let before = seller.wallet.trading_fees_of(id).unwrap();
+    buyer.sync(&mut world);
+    buyer.place(&mut world, crate::replacing::at(900.0, Action::Take(offer)));
+    for _ in 0..12 {
+        assert!(seller.order(&mut world, Action::Cancel(id)).unwrap().refusal.is_some());
+        assert_eq!(seller.wallet.trading_fees_of(id), Ok(before));
+    }
+    assert!(seller.wallet.trading_fees_since(0) > before, "the day's sum counts them");
+}

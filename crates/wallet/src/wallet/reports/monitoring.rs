@@ -32,7 +32,8 @@ impl Wallet {
             item.time >= time
                 && (item.is_restock || matches!(item.kind, Some(Kind::Buy | Kind::Sell)))
         });
-        let fees = trades.map(|item| self.most_fees_of(item));
+        let fees =
+            trades.map(|item| self.most_fees_of(item, self.fees_of_versions(item, Role::Cancel)));
 
         let under_way = self.activities.unsettled.iter();
         let quotes = under_way.filter_map(|&id| {
@@ -47,20 +48,25 @@ impl Wallet {
         sum(fees.chain(BTreeMap::from_iter(budgets).into_values()))
     }
 
-    /// What one trade counts for in that sum, whatever its age.
+    /// What one trade can cost if nobody cancels it, whatever its age. That bounds its cancellations, so
+    /// none of those may raise it.
     pub fn trading_fees_of(&self, id: u64) -> Result<Units> {
-        Ok(self.most_fees_of(self.activities.get(id)?).into())
+        Ok(self.most_fees_of(self.activities.get(id)?, 0).into())
     }
 
-    fn most_fees_of(&self, item: &Activity) -> u64 {
+    fn fees_of_versions(&self, item: &Activity, role: Role) -> u64 {
         let fee =
             |known: &Known| known.made.as_ref().filter(|_| !known.dead).map_or(0, |it| it.fee);
-        let of = |role| item.versions(&self.graph, role).map(|it| fee(it.1)).sum::<u64>();
+        item.versions(&self.graph, role).map(|it| fee(it.1)).sum()
+    }
+
+    fn most_fees_of(&self, item: &Activity, cancellations: u64) -> u64 {
+        let of = |role| self.fees_of_versions(item, role);
         // An offer's ending pays its whole reserve, but for the least change.
         let threats = item.threats(&self.graph).into_iter();
         let lots = threats.filter_map(|it| self.graph.output(&it.lot?));
         let ending = lots.map(|lot| lot.value.to_sat().saturating_sub(2 * self.network.dust));
-        of(Role::Deal) + of(Role::Split) + of(Role::Cancel).max(ending.max().unwrap_or(0))
+        of(Role::Deal) + of(Role::Split) + cancellations.max(ending.max().unwrap_or(0))
     }
 
     /// Each metric's name, meaning and value. An unknown one is left out.
