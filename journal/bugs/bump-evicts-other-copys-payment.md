@@ -12,4 +12,4 @@ A backup had an unmined payment, from whose change the lost original had paid it
 
 Going by tags on the descendants needs no names, but would let a payee pin a payment with a tagged child. Asking providers before a bump would not cover the later resends, and would let a liar stop a cancellation.
 
-Guarding the versions that a provider knows only by their tags was built too. It kept a copy from speeding up a list by its key, since that copy can't name the list's later parts. So a key that is repeated at a higher fee in a copy that never saw the order still evicts what rests on it, as the limits of keys say.
+Guarding the versions that a provider knows only by their tags was built too. It kept a copy from speeding up a list by its key, since that copy can't name the list's later parts. [A later fix](repeated-key-evicts-later-payments.md) guards them all the same.

@@ -126,8 +126,8 @@ pub const RATION_BURST: Duration = Duration::from_secs(1);
 /// Calls that wait in a lane of small answers, and in one of large ones. Either is several seconds of work.
 pub(crate) const WAITING_LIGHT: usize = 256;
 pub(crate) const WAITING_BULK: usize = 64;
-/// The wallet's own transactions that one submission may name as those that it replaces.
-pub const MAX_NAMED_RIVALS: usize = 64;
+/// The wallet's own transactions that one submission may name as those that it replaces. Full nodes evict no more.
+pub const MAX_NAMED_RIVALS: usize = 100;
 /// The last outputs of a replaced transaction that a provider looks at. A split has fewer, and only a list more.
 pub const GUARDED_OUTPUTS: usize = 128;
 /// The tags of relayed transactions that a provider remembers. At full load they last about six blocks.

@@ -3,7 +3,7 @@
 //! A full node replaces whatever a transaction outbids. Another copy of the wallet may have paid
 //! someone from the same coin, and that payee would go unpaid. So a submission names what it means to
 //! replace, and a provider relays nothing that would evict anything else from its mempool, as a rival or
-//! as a named rival's descendant.
+//! as the descendant of a named rival or of another version.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -31,6 +31,9 @@ pub struct Replaces {
     /// a refused payment evict the very transaction that it was refused for.
     #[serde(deserialize_with = "bounded::list::<MAX_NAMED_RIVALS, _, _>")]
     pub txids: Vec<Txid>,
+    /// The first part of a list, and how many parts follow it. Those of another version go with that
+    /// version, and a copy that has never seen them can't name them.
+    pub list: Option<(Txid, u16)>,
 }
 
 /// What the check reads of a full node. None means that the full node gave no answer.
@@ -64,9 +67,25 @@ impl RelayedTags {
         }
     }
 
-    /// The other versions of these transactions.
-    pub fn versions_of(&self, transactions: &[Transaction]) -> Vec<Txid> {
-        transactions.iter().flat_map(tags).filter_map(|tag| self.txids.get(&tag)).copied().collect()
+    /// The other versions of these transactions, and of the later parts of their [list](Replaces::list).
+    pub fn versions_of(&self, transactions: &[Transaction], replaces: &Replaces) -> Vec<Txid> {
+        let of = |tx| tags(tx).filter_map(|tag| self.txids.get(&tag)).copied();
+        let mut versions = Vec::from_iter(transactions.iter().flat_map(of));
+        let Some((first, later)) = replaces.list else { return versions };
+        let first = transactions.iter().filter(|tx| tx.compute_txid() == first);
+        let (mut parts, mut found) = (BTreeSet::from_iter(first.flat_map(of)), BTreeSet::new());
+        for _ in 0..later {
+            let next = parts.iter().flat_map(|&part| self.children_of(part));
+            let room = MAX_NAMED_RIVALS - found.len();
+            parts = next.filter(|&child| found.insert(child)).take(room).collect();
+        }
+        versions.extend(found);
+        versions
+    }
+
+    fn children_of(&self, parent: Txid) -> impl Iterator<Item = Txid> {
+        let later = self.txids.range((OutPoint::new(parent, 0), Sequence::ZERO)..);
+        later.take_while(move |((coin, _), _)| coin.txid == parent).map(|(_, child)| *child)
     }
 }
 
@@ -147,8 +166,8 @@ impl Replaces {
         let harmless = BTreeSet::from_iter(own.map(Transaction::compute_txid).chain(others));
         let held = mempool.held(Vec::from_iter(harmless))?;
         let held = Vec::from_iter(held.into_iter().map(|tx| (tx.compute_txid(), tx)));
-        // A copy can't name the later parts of a list whose first part it has never seen, and they must go with it.
-        let known = Vec::from_iter(held.iter().filter(|(txid, _)| self.txids.contains(txid)));
+        let is_named = |txid| self.txids.contains(txid) || versions.contains(txid);
+        let known = Vec::from_iter(held.iter().filter(|(txid, _)| is_named(txid)));
         let guarded = Vec::from_iter(transactions.iter().map(|tx| {
             Vec::from_iter(evicted_by(tx, &known).into_iter().flat_map(guarded_outputs))
         }));
@@ -205,7 +224,8 @@ mod tests {
         let mut relayed = RelayedTags::default();
         relayed.note(&held);
         let on_coin = |vout| Replaces { coins: vec![coin(vout)], ..Replaces::default() };
-        let of = |tx: &Transaction| Replaces { txids: vec![tx.compute_txid()], coins: Vec::new() };
+        let of =
+            |tx: &Transaction| Replaces { txids: vec![tx.compute_txid()], ..Replaces::default() };
         let evicted = spending(&[(0, TAG + 2)]);
         for (what, tx, replaces, passes) in [
             ("a free coin", spending(&[(3, TAG)]), Replaces::default(), true),
@@ -220,7 +240,7 @@ mod tests {
             ("a rival that is not held", spending(&[(0, 0)]), of(&evicted), false),
         ] {
             let (sent, mempool) = ([tx], vec![held.clone(), other.clone()]);
-            let refusals = replaces.check(&sent, &relayed.versions_of(&sent), &mempool);
+            let refusals = replaces.check(&sent, &relayed.versions_of(&sent, &replaces), &mempool);
             assert_eq!(refusals, Some(vec![(!passes).then(Refusal::taken)]), "{what}");
         }
     }
@@ -242,9 +262,9 @@ mod tests {
             ("all", 3, Vec::new(), true),
             ("the rival and its payee's output", 1, paid(0), true),
             ("the child and its payee's output", 2, paid(1), true),
-            ("none, for another version", 0, Vec::new(), true),
+            ("none, for another version", 0, Vec::new(), false),
         ] {
-            let replaces = Replaces { coins, txids: txids[..named].into() };
+            let replaces = Replaces { coins, txids: txids[..named].into(), list: None };
             let refusals = replaces.check(&[spending(&[(0, TAG)])], &txids[..1], &mempool);
             assert_eq!(refusals, Some(vec![(!passes).then(Refusal::taken)]), "{what}");
         }
@@ -277,7 +297,7 @@ mod tests {
             [[0, 1], [1, 0]].into_iter().flat_map(|it| (0..8).map(move |at| (it, at)))
         {
             let (old, new) = (versions[old].clone(), [versions[new].clone()]);
-            let replaces = Replaces { txids: vec![old.compute_txid()], coins: Vec::new() };
+            let replaces = Replaces { txids: vec![old.compute_txid()], ..Replaces::default() };
             for after in [new.to_vec(), Vec::new()] {
                 let mempool = Changing(questions.into(), [vec![old.clone()], after]);
                 assert_eq!(replaces.check(&new, &[], &mempool), Some(vec![None]), "{questions}");
@@ -289,7 +309,8 @@ mod tests {
     fn the_oldest_tag_makes_room() {
         let mut relayed = RelayedTags::default();
         (0..=REMEMBERED_TAGS as u32).for_each(|vout| relayed.note(&spending(&[(vout, TAG)])));
-        let known = [0, 1].map(|vout| relayed.versions_of(&[spending(&[(vout, TAG)])]).len());
+        let versions = |tx| relayed.versions_of(&[tx], &Replaces::default()).len();
+        let known = [0, 1].map(|vout| versions(spending(&[(vout, TAG)])));
         assert_eq!(known, [0, 1]);
     }
 }

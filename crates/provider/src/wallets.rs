@@ -115,7 +115,7 @@ impl Desk {
     fn relay(&self, submission: &Submission) -> Option<Relayed> {
         let relayed = || self.relayed.lock().expect("no holder panics");
         let transactions = submission.decode()?;
-        let versions = relayed().versions_of(&transactions);
+        let versions = relayed().versions_of(&transactions, &submission.replaces);
         let mut refusals = submission.replaces.check(&transactions, &versions, &self.base)?;
         let all = submission.transactions.iter().cloned().zip(&transactions).zip(&refusals);
         let (raw, sent): (Vec<_>, Vec<_>) =

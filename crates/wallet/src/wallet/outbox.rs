@@ -127,7 +127,7 @@ impl Wallet {
 
     /// What a parcel may evict. On a coin that only this wallet can spend, that is no order of another copy.
     fn replaced_by(&self, transactions: &[Transaction]) -> Replaces {
-        let (mut coins, mut rivals) = (BTreeSet::new(), Vec::new());
+        let (mut coins, mut rivals) = (BTreeSet::new(), BTreeSet::new());
         let is_shared = |coin: &OutPoint| {
             self.facts().own_key(coin).is_none_or(|key| key.branch == Branch::Offer)
         };
@@ -150,23 +150,40 @@ impl Wallet {
                     is_tag(input.sequence) && same.any(|it| it.sequence == input.sequence)
                 });
                 let all = known.map(|(rival, _)| rival).chain(versions.map(|it| it.compute_txid()));
-                rivals.extend(all.filter(|rival| *rival != txid).map(|rival| (coin, rival)));
+                rivals.extend(all.filter(|rival| *rival != txid));
             }
         }
-        let mut txids = BTreeSet::from_iter(rivals.iter().map(|(_, rival)| *rival));
-        let open = txids.iter().copied().filter(|txid| self.graph.open.contains(txid));
-        let evicted = progeny(&self.graph, Vec::from_iter(open));
-        txids.extend(&evicted);
+        let open = rivals.iter().copied().filter(|txid| self.graph.open.contains(txid));
+        rivals.extend(progeny(&self.graph, Vec::from_iter(open)));
+        // What finds no room is not evicted, and the parcel is then refused.
+        let mut txids = Vec::from_iter(rivals);
+        txids.sort_by_cached_key(|&txid| self.unlikelihood(txid));
+        txids.truncate(MAX_NAMED_RIVALS);
         // A payee must not be able to keep a payment from being replaced by spending it.
-        let outputs = evicted.iter().flat_map(|txid| guarded_outputs(&self.graph.txs[txid].tx));
-        let paid = Vec::from_iter(outputs.filter(is_shared));
-        if txids.len() > MAX_NAMED_RIVALS || paid.len() > MAX_PAYEES {
-            coins.extend(rivals.iter().map(|(coin, _)| coin));
-            txids.clear();
-        } else {
-            coins.extend(paid);
-        }
-        Replaces { coins: Vec::from_iter(coins), txids: Vec::from_iter(txids) }
+        let evicted = txids.iter().filter(|txid| self.graph.open.contains(*txid));
+        let outputs = evicted.flat_map(|txid| guarded_outputs(&self.graph.txs[txid].tx));
+        coins.extend(outputs.filter(is_shared).take(MAX_PAYEES));
+        let list = transactions.iter().rev().find_map(|tx| self.list_begun_by(tx.compute_txid()));
+        Replaces { coins: Vec::from_iter(coins), txids, list }
+    }
+
+    /// Orders transactions by how likely a mempool is to hold them. The last that providers have accepted
+    /// on a coin comes first, however many versions they have refused since.
+    fn unlikelihood(&self, txid: Txid) -> (bool, usize) {
+        // Only its outside signer can have sent one that is unknown.
+        let Some(known) = self.graph.txs.get(&txid) else { return (false, 0) };
+        let is_out = |txid| !self.graph.open.contains(&txid) || self.verdicts.is_refused(txid);
+        let rivals = known.spends().flat_map(|coin| self.graph.spenders(&coin));
+        let later = rivals.filter(|(its, rival)| rival.order > known.order && !is_out(*its));
+        (is_out(txid), BTreeSet::from_iter(later.map(|(its, _)| its)).len())
+    }
+
+    /// The transaction, if it is the first of several parts of a list, and how many follow.
+    fn list_begun_by(&self, txid: Txid) -> Option<(Txid, u16)> {
+        let (id, role) = self.activities.purpose(txid, self.graph.txs.get(&txid)?)?;
+        let (batch, place) = self.batches.find(id)?;
+        let later = u16::try_from(batch.parts.len() - 1).ok()?;
+        (role == Role::Deal && place == 0 && later > 0).then_some((txid, later))
     }
 
     /// The items with a transaction that the wallet sends, and that has had no verdict since the start.

@@ -1,8 +1,8 @@
 //! A backup, or a second copy of a wallet, that does not know what the first has done since.
 
 use kestrel_ledger::Tokens;
-use kestrel_wallet::api::{Kind, State, Units};
-use kestrel_wallet::{Action, Error, Ledger, Origin, Posting, Side, Terms};
+use kestrel_wallet::api::{Holding, Kind, State, Units};
+use kestrel_wallet::{Action, Error, Ledger, Order, Origin, Posting, Side, Terms};
 
 use crate::cheat::{Cheat, build, output, payload, prevout};
 use crate::quotes::fill;
@@ -381,5 +381,53 @@ fn a_backup_replaces_no_payment_that_a_later_order_of_the_original_rests_on() {
         world.mine(1);
         assert_eq!(world.payments_to(&stranger(2).1), usize::from(pays_rent));
         backup.audit(&mut world);
+    }
+}
+
+#[test]
+fn a_payment_with_any_number_of_versions_replaces_no_order_of_another_copy() {
+    use crate::replacing::at;
+    use crate::steps::{attempt, stranger};
+    for pays_rent in [true, false] {
+        let (mut world, mut payer, _) = market();
+        let mut copy = payer.copied(&world);
+        if pays_rent {
+            copy.place(&mut world, send(&stranger(2).0, 20_000));
+        }
+        let mut rate = 1.0;
+        let id = attempt(&mut world, &mut payer, at(rate, send(&stranger(1).0, 9_000))).id;
+        for _ in 0..kestrel_wallet::limits::MAX_NAMED_RIVALS + 3 {
+            rate = 1.02 * rate + 1.1;
+            let bumped = attempt(&mut world, &mut payer, at(rate, Action::Bump(id)));
+            assert_eq!((bumped.id, bumped.refusal.is_some()), (id, pays_rent), "at {rate}");
+        }
+        world.mine(1);
+        assert_eq!(world.payments_to(&stranger(2).1), usize::from(pays_rent));
+    }
+}
+
+#[test]
+fn a_key_that_the_words_repeat_at_a_higher_fee_evicts_no_later_payment_of_the_lost_copy() {
+    use crate::batches::{exchange, payees, previewed, times_paid};
+    use crate::steps::{attempt, stranger};
+    for (count, pays_rent) in [(1, true), (1, false), (50, true), (50, false)] {
+        let (mut world, mut lost) = exchange();
+        lost.place(&mut world, Action::Merge { asset: Holding::Coin, outputs: Vec::new() });
+        crate::steps::wait(&mut world, &mut lost, 1);
+        let payees = payees(&mut lost, count, |_| true);
+        let (order, _) = previewed(&world, &mut lost, &payees);
+        let first = lost.place(&mut world, order.clone());
+        assert_eq!(first.batch.len() > 2, count > 1);
+        if pays_rent {
+            lost.place(&mut world, send(&stranger(2).0, 20_000));
+        }
+        let mut words = lost.restored(&mut world, 0);
+        let dearer = Order { fee_rate: Some(30.0), agreed: Default::default(), ..order };
+        attempt(&mut world, &mut words, dearer);
+        assert_eq!(world.base.pending(&first.txid.unwrap()).is_some(), pays_rent, "{count}");
+        crate::steps::wait(&mut world, &mut words, 1);
+        assert_eq!(world.payments_to(&stranger(2).1), usize::from(pays_rent));
+        assert_eq!(times_paid(&world, &payees), vec![1; payees.len()]);
+        crate::steps::assert_all_free(&mut world, &mut words);
     }
 }

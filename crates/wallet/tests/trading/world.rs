@@ -280,7 +280,7 @@ impl World {
 
     /// Does with a parcel what an honest provider does.
     pub fn submit(&mut self, Parcel { transactions, replaces, .. }: Parcel) -> Verdict {
-        let versions = self.relayed.versions_of(&transactions);
+        let versions = self.relayed.versions_of(&transactions, &replaces);
         let refusals = replaces.check(&transactions, &versions, &self.base).unwrap();
         let relay = |(tx, refusal): (Transaction, Option<Refusal>)| {
             if let Some(refusal) = refusal {

@@ -116,7 +116,7 @@ impl Director<'_> {
     /// The verdict on a submission's last transaction, which says whether that is still unmined.
     fn relay(&mut self, at: Nanos, submission: &Submission) -> Option<Result<bool, Refusal>> {
         let transactions = submission.decode()?;
-        let versions = self.market.relayed.versions_of(&transactions);
+        let versions = self.market.relayed.versions_of(&transactions, &submission.replaces);
         let refusals =
             submission.replaces.check(&transactions, &versions, &self.miners.full_node)?;
         let send = |(tx, refusal): (Transaction, Option<Refusal>)| {
