@@ -9,7 +9,7 @@ use kestrel_chain::BlockId;
 
 use super::unspent::UnspentCheck;
 use super::{Effect, Turn};
-use crate::limits::{ENDING_CHECKS, ENDING_RETRY};
+use crate::limits::{ENDING_CHECKS, ENDING_RETRY, PROBE_GAP};
 
 #[derive(Default)]
 pub(super) struct Expiry {
@@ -19,8 +19,8 @@ pub(super) struct Expiry {
     offers: Vec<(u64, (OutPoint, TxOut))>,
     /// Whether a buyer has come in time. An ending would outbid that purchase, and cost both sides.
     checks: BTreeMap<OutPoint, UnspentCheck>,
-    /// When to ask again about an offer that is taken, since its buyer may back out.
-    taken: BTreeMap<OutPoint, Duration>,
+    /// When to ask again about an offer for which no provider has answered, or whose buyer may back out.
+    put_off: BTreeMap<OutPoint, Duration>,
 }
 
 impl Expiry {
@@ -40,12 +40,15 @@ impl Expiry {
         };
         let due = self.offers.iter().filter(|(end, _)| is_due(turn, *end));
         let due = BTreeMap::from_iter(due.map(|(_, output)| output.clone()));
-        self.taken.retain(|_, again| !turn.has_reached(*again));
+        self.put_off.retain(|_, again| !turn.has_reached(*again));
         self.checks.retain(|lot, check| {
             match due.contains_key(lot).then(|| check.poll_majority(turn)) {
                 Some(Poll::Pending) => return true,
-                Some(Poll::Ready(true)) => _ = self.taken.insert(*lot, turn.now() + ENDING_RETRY),
-                Some(Poll::Ready(false)) => end(turn, lot),
+                Some(Poll::Ready(Some(false))) => end(turn, lot),
+                Some(Poll::Ready(is_taken)) => {
+                    let pause = if is_taken.is_some() { ENDING_RETRY } else { PROBE_GAP };
+                    self.put_off.insert(*lot, turn.now() + pause);
+                }
                 None => return false,
             }
             turn.agenda.wake_now();
@@ -53,7 +56,7 @@ impl Expiry {
         });
         for (lot, output) in due {
             let is_open =
-                turn.wallet.item_on_offer(&lot).is_some() && !self.taken.contains_key(&lot);
+                turn.wallet.item_on_offer(&lot).is_some() && !self.put_off.contains_key(&lot);
             if is_open && self.checks.len() < ENDING_CHECKS && !self.checks.contains_key(&lot) {
                 turn.emit(Effect::CompareClocks);
                 self.checks.insert(lot, UnspentCheck::for_buyer(turn, (lot, output)));

@@ -107,7 +107,7 @@ impl Races {
         };
         turn.wallet.coins_to_keep(id)?;
         if let Some(check) = &mut self.own_coins
-            && ready!(check.poll_majority(turn))
+            && ready!(check.poll_majority(turn)) == Some(true)
         {
             let why = format!("providers say that the coins of item {id} are spent");
             return Poll::Ready(Err(Error::WrongState(why)));

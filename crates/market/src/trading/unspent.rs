@@ -140,8 +140,8 @@ impl UnspentCheck {
         })
     }
 
-    /// Whether most of the providers that answer call the outputs spent.
-    pub fn poll_majority(&mut self, turn: &mut Turn) -> Poll<bool> {
+    /// Whether most of the providers that answer call the outputs spent. None if none answers.
+    pub fn poll_majority(&mut self, turn: &mut Turn) -> Poll<Option<bool>> {
         self.collect(turn);
         if self.providers.is_over(turn) {
             self.providers.close();
@@ -150,7 +150,7 @@ impl UnspentCheck {
         let is_spent = poll.meets(Rule::Most(|found| *found == Finding::Spent));
         let is_unspent = poll.meets(Rule::Most(|found| *found != Finding::Spent));
         if is_spent || is_unspent || poll.awaited().is_empty() {
-            Poll::Ready(is_spent)
+            Poll::Ready(poll.meets(Rule::Any(|_| true)).then_some(is_spent))
         } else {
             Poll::Pending
         }
@@ -177,7 +177,7 @@ impl SpendWatch {
         while turn.has_reached(self.next) {
             let check =
                 self.check.get_or_insert_with(|| UnspentCheck::begin(turn, self.outputs.clone()));
-            let is_spent = ready!(check.poll_majority(turn));
+            let is_spent = ready!(check.poll_majority(turn)) == Some(true);
             if is_spent || turn.now() >= self.deadline {
                 return Poll::Ready(is_spent);
             }

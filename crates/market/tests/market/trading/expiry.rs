@@ -69,3 +69,21 @@ fn a_clock_that_has_jumped_ahead_of_the_providers_ends_no_offer_early() {
     floor.run(seconds(2.0));
     assert_eq!(floor.nodes[MAKER].trader.state(item.id), State::Cancelling);
 }
+
+#[test]
+fn an_ending_waits_until_a_provider_has_said_whether_a_buyer_has_come() {
+    for (is_bought, state) in [(true, State::Confirmed), (false, State::Cancelled)] {
+        let (mut floor, item) = Floor::with_ending_offer();
+        floor.run(seconds(590.0));
+        if is_bought {
+            let take = Action::Take(crate::trader::offer_of(&item));
+            floor.nodes[TAKER].trader.place(&mut floor.world, take);
+        }
+        floor.nodes[MAKER].providers = vec![Habit::Silent];
+        floor.run(seconds(40.0));
+        floor.nodes[MAKER].providers = vec![Habit::Honest];
+        floor.run(seconds(5.0));
+        floor.mine();
+        assert_eq!(floor.nodes[MAKER].trader.state(item.id), state);
+    }
+}
