@@ -10,7 +10,9 @@ use kestrel_index::Fingerprint;
 use kestrel_messages::proofs::Proofs;
 use kestrel_search::{Claim, Muster, OlderFindings, Say, Search, Subject, Unsaved};
 
-use crate::base::{Ledger, MAX_SIGNING_LAG_BLOCKS, MAX_STAKE_PROOF_BYTES, ProviderKey};
+use crate::base::{
+    FALLBACK_FEE_KVB, Ledger, MAX_SIGNING_LAG_BLOCKS, MAX_STAKE_PROOF_BYTES, ProviderKey,
+};
 use crate::keys::Extent;
 use crate::storage::Record;
 use crate::wallet::Wallet;
@@ -208,10 +210,7 @@ impl Wallet {
 
     /// Notes a provider's estimate, in base units for 1,000 virtual bytes, or that it has none.
     pub fn estimated(&mut self, provider: ProviderKey, rate: impl Into<Option<u64>>) {
-        match rate.into() {
-            Some(rate) => self.fee_rates.insert(provider, rate),
-            None => self.fee_rates.remove(&provider),
-        };
+        self.fee_rates.insert(provider, rate.into().unwrap_or(FALLBACK_FEE_KVB));
     }
 
     pub fn scanned(&self) -> u32 {

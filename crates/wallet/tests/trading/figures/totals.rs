@@ -329,3 +329,23 @@ fn a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_other
         assert!(!others_lie || trader.wallet.awaited_providers() == [[3; 32]]);
     }
 }
+
+#[test]
+fn one_liar_does_not_set_the_fee_rate_where_the_others_have_no_estimate() {
+    let (world, mut trader, _) = market();
+    let liar = Provider { fee_rate: Some(2_000_000), ..Provider::honest() };
+    let mut line = Line::to([liar, Provider::honest(), Provider::honest()]);
+    pass(&mut line, &world, &mut trader, &[0, 1, 2], 2);
+    let mut advice = kestrel_wallet::api::Advice::default();
+    trader.wallet.weigh_fee_rate(2.0, &mut advice);
+    assert_eq!((trader.wallet.info().fee_rate, advice.underpays), (2.0, false));
+}
+
+#[test]
+fn providers_that_have_said_nothing_yet_do_not_lower_the_fee_rate() {
+    let (world, mut trader, _) = market();
+    let heard = Provider { fee_rate: Some(50_000), ..Provider::honest() };
+    let mut line = Line::to([heard, Provider::mute(), Provider::mute()]);
+    pass(&mut line, &world, &mut trader, &[0], 2);
+    assert_eq!(trader.wallet.info().fee_rate, 50.0);
+}

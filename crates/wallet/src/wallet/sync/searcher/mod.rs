@@ -14,7 +14,7 @@ use kestrel_search::Calls;
 pub use kestrel_search::{Provider, Situation};
 
 use self::traces::Traces;
-use crate::base::{Ledger, ProviderKey};
+use crate::base::{FALLBACK_FEE_KVB, Ledger, ProviderKey};
 use crate::history::Reward;
 use crate::wallet::Wallet;
 
@@ -102,7 +102,11 @@ impl Searcher {
             }
         }
         let witnesses = situation.providers.iter().filter(|provider| provider.is_witness());
-        wallet.fee_rates = witnesses.filter_map(|it| Some((it.key, it.fee_rate?))).collect();
+        // One that is heard and names no rate sees no need for more than the fallback.
+        let rates = witnesses.filter_map(|it| {
+            Some((it.key, it.fee_rate.or(it.heard_at.and(Some(FALLBACK_FEE_KVB)))?))
+        });
+        wallet.fee_rates = rates.collect();
 
         // The search's requests get the even numbers.
         let searching = searching.into_iter().map(|call| Request { id: 2 * call.id, ..call });
