@@ -10,6 +10,7 @@ from kestrel_api import Node, RefusalError
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS feed (cursor TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS withdrawn (pin TEXT PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS credited (outpoint TEXT PRIMARY KEY, height INTEGER);
 CREATE TABLE IF NOT EXISTS deposits (
     outpoint TEXT PRIMARY KEY, customer INTEGER, state TEXT, tokens INTEGER, coin INTEGER
@@ -39,6 +40,12 @@ def follow(node: Node, books: sqlite3.Connection) -> None:
         page = node.get("/v1/wallet/deposits", after=cursor, limit=1000)
         # The rows and their cursor are saved in one transaction.
         with books:
+            pins = [(pin,) for pin in page["withdrawn_releases"]]
+            if books.executemany("INSERT OR IGNORE INTO withdrawn VALUES (?)", pins).rowcount > 0:
+                # Any amount may rest on that release, so all are read anew.
+                books.execute("UPDATE deposits SET state = 'unconfirmed', tokens = NULL")
+                books.execute("DELETE FROM feed")
+                continue
             if page["restarted"]:
                 # Another copy of the wallet may not know that a fork has undone a deposit.
                 books.execute("UPDATE deposits SET state = 'unconfirmed'")

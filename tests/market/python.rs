@@ -107,3 +107,34 @@ fn the_maker_goes_on_bidding_when_its_tokens_are_worth_too_little_to_quote() {
     let _bot = Running(bot.stdout(Stdio::null()).spawn().unwrap());
     other.expect_book(&[], &[(100, 20_000)]);
 }
+
+/// A feed gives a deposit of 500 tokens, and after its cursor has changed can't prove that amount.
+const TWO_FEEDS: &str = r#"
+import sqlite3, sys, credit
+
+class Feed:
+    def __init__(self, cursor, tokens, withdrawn):
+        self.cursor, self.tokens, self.withdrawn = cursor, tokens, withdrawn
+
+    def get(self, path, after, limit):
+        row = dict(outpoint="a:0", index=7, deposit_address=True, state="final", coin=546)
+        row.update(tokens=self.tokens, block=dict(height=5))
+        page = dict(deposits=[row] * (after != self.cursor), cursor=self.cursor, more=False)
+        page.update(restarted=after not in ("0", self.cursor), withdrawn_releases=self.withdrawn)
+        return dict(page, final_to=9, incomplete=None, incomplete_from=None)
+
+for before, after in [([], []), ([], ["01"]), (["01"], ["01"])]:
+    books = sqlite3.connect(":memory:")
+    books.executescript(credit.SCHEMA)
+    for feed in [Feed("first", 500, before), Feed("second", None, after)]:
+        credit.follow(feed, books)
+    print(books.execute(credit.CREDITS).fetchall())
+"#;
+
+#[test]
+fn the_crediting_program_keeps_an_amount_that_a_copy_can_not_prove_unless_it_is_revoked() {
+    let mut python = Command::new("python3");
+    python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/examples/python"));
+    let credits = text(python.args(["-B", "-c", TWO_FEEDS]).output().unwrap()).unwrap();
+    assert_eq!(credits, "[(7, 500, 0, 0)]\n[(7, 0, 0, 1)]\n[(7, 500, 0, 0)]\n");
+}

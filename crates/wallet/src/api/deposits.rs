@@ -74,6 +74,10 @@ pub struct Deposits {
     /// The cursor was another copy's, or is from before the wallet got more deposit addresses or a release
     /// was withdrawn. So the rows begin again with the first deposit.
     pub restarted: bool,
+    /// The pins of the releases that the node has withdrawn. An amount that you got before one of them was
+    /// listed may be false.
+    #[serde(default)]
+    pub withdrawn_releases: Vec<String>,
     /// The block that the wallet has followed the chain to. No row is of a later one.
     #[schema(value_type = Option<Block>)]
     pub block: Option<BlockId>,

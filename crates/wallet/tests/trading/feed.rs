@@ -209,7 +209,7 @@ fn the_amounts_of_a_revoked_release_leave_the_readers_books() {
     office.desk.restart(&office.world);
     office.desk.wallet.note_releases(&releases);
     office.mine(1);
-    reader.read(&office.desk);
+    assert_eq!(reader.read(&office.desk).withdrawn_releases, ["01".repeat(32)]);
     assert_eq!(reader.row(deposit), PROVED);
 }
 

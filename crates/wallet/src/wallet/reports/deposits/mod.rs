@@ -7,6 +7,7 @@
 mod place;
 
 use bitcoin::Txid;
+use bitcoin::hex::DisplayHex;
 use kestrel_ledger::Payload;
 
 use self::place::Place;
@@ -42,12 +43,14 @@ impl Deposits {
             causes.into_iter().flatten().min_by_key(|it| it.0).unzip();
         let listed_to = incomplete_from.map_or(u32::MAX, |from| from.saturating_sub(1));
         let is_current = is_synced && !report.coverage().is_far_behind() && listed_to >= genesis;
+        let withdrawn = wallet.provenance.eras.last().into_iter().flat_map(|era| &era.withdrawn);
         Ok(Self {
             final_to: feed.final_to().filter(|_| is_current).map(|to| to.min(listed_to)),
             cursor: feed.place.cursor(&report).expect("the place is among the moves"),
             deposits: feed.rows,
             more,
             restarted: matches!(resumed, Some(None)),
+            withdrawn_releases: withdrawn.map(|pin| pin.to_lower_hex_string()).collect(),
             block,
             incomplete_from,
             incomplete,
