@@ -109,7 +109,8 @@ async fn sell(
 async fn trade(market: Market, side: Side, order: Order, key: Option<String>) -> Reply<Value> {
     let (dry_run, purse) = (order.dry_run, &market.0.purse);
     let place = api::Place::take(if dry_run { Lane::Rehearsals } else { Lane::MarketOrders }).await;
-    let (slot, earlier) = (market.0.under_way.admit(side, &order)?, market.0.under_way.warning());
+    let slot = market.0.under_way.admit(side, &order, key.as_deref())?;
+    let earlier = market.0.under_way.warning();
     let given = key.clone().filter(|_| dry_run);
     let result = market.order(side, order, key.clone(), (slot, place)).await;
     let result = match result.ok_or_else(ApiError::stopping)? {

@@ -19,13 +19,18 @@ pub(super) type Slot = Arc<Option<String>>;
 pub(super) struct UnderWay(Mutex<Vec<Weak<Option<String>>>>);
 
 impl UnderWay {
-    /// There is room for as many orders as clients can wait for.
-    pub fn admit(&self, side: Side, order: &Order) -> Result<Slot, ApiError> {
+    /// There is room for as many orders as clients can wait for. The refusal comes before the order's
+    /// `key` is looked up, so it must not say that nothing was signed.
+    pub fn admit(&self, side: Side, order: &Order, key: Option<&str>) -> Result<Slot, ApiError> {
         let mut slots = lock(&self.0);
         slots.retain(|slot| slot.strong_count() > 0);
         if slots.len() >= API_CONNECTIONS {
-            let message = format!("{API_CONNECTIONS} market orders are at work; try again later");
-            return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "busy", message));
+            let (status, code, advice) = match key {
+                Some(_) => (StatusCode::CONFLICT, "in_progress", "repeat this key later"),
+                None => (StatusCode::SERVICE_UNAVAILABLE, "busy", "try again later"),
+            };
+            let message = format!("{API_CONNECTIONS} market orders are at work; {advice}");
+            return Err(ApiError::new(status, code, message));
         }
         let verb = if side == Side::Buy { "buy" } else { "sell" };
         let words = || format!("{verb} {}", order.tokens.named(Asset::TOKEN));
@@ -51,9 +56,11 @@ mod tests {
     #[test]
     fn orders_past_the_limit_are_refused_until_one_ends() {
         let under_way = UnderWay::default();
-        let admit = || under_way.admit(Side::Buy, &Order::default());
+        let admit = || under_way.admit(Side::Buy, &Order::default(), None);
         let mut slots: Vec<_> = (0..API_CONNECTIONS).map(|_| admit().unwrap()).collect();
         assert_eq!(admit().unwrap_err().body.code, "busy");
+        let repeat = under_way.admit(Side::Buy, &Order::default(), Some("key"));
+        assert_eq!(repeat.unwrap_err().body.code, "in_progress", "its key may have traded");
         slots.pop();
         assert!(admit().is_ok());
         slots.clear();
