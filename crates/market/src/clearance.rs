@@ -171,20 +171,25 @@ impl Clearance {
             }
             return Ok(());
         };
-        // Of several quotes, the best ask and the best bid are weighed.
+        // On each side, the best that is added is weighed, and the best that backs off if takers like that more.
         for side in [Side::Sell, Side::Buy] {
             let best = |all: &[Terms]| {
                 all.iter().copied().filter(|it| it.side == side).min_by(|a, b| a.cmp_for_taker(*b))
             };
             let added = best(&listed.added);
-            let Some(best) = added.or_else(|| best(&listed.eased)) else { continue };
-            let mut own = Advice::new(Some((best.tokens.0.into(), best.price.into())), Vec::new());
-            let (rows, prices) = market()?;
-            prices.weigh(rows, (side, best.tokens), &mut own);
-            // Whatever the market's price is, a quote that backs off is nearer to it than it was.
-            preview.advice.far_price |= own.far_price && added.is_some();
-            preview.advice.provisional |= own.provisional && added.is_some();
-            own.warnings.into_iter().for_each(|warning| preview.advice.warn(warning));
+            let eased = best(&listed.eased)
+                .filter(|eased| added.is_none_or(|added| eased.cmp_for_taker(added).is_lt()));
+            for (terms, is_added) in [(added, true), (eased, false)] {
+                let Some(Terms { tokens, price, .. }) = terms else { continue };
+                let mut own = Advice::new(Some((tokens.0.into(), price.into())), Vec::new());
+                let (rows, prices) = market()?;
+                prices.weigh(rows, (side, tokens), &mut own);
+                // Whatever the market's price is, a quote that backs off is nearer to it than it was.
+                preview.advice.far_price |= own.far_price && is_added;
+                preview.advice.provisional |= own.provisional && is_added;
+                own.warnings.retain(|warning| !preview.advice.warnings.contains(warning));
+                own.warnings.into_iter().for_each(|warning| preview.advice.warn(warning));
+            }
         }
         Ok(())
     }

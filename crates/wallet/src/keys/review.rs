@@ -23,6 +23,7 @@ const OFFER: TapSighashType = TapSighashType::SinglePlusAnyoneCanPay;
 const UNSEEN_OFFER: &str = "This machine has no ledger, so it can't tell whether the seller's output holds the tokens. If it does not, the coin is paid all the same.";
 const OWN_TOKENS: &str = "This purchase also spends from your token account, so the tokens that it pays you may be your own.";
 const DETACHES: &str = "This spends from your token account as plain coin. Any tokens there are detached, until `kestrel reattach` recovers them.";
+const MAY_BE_VOID: &str = "This machine has no ledger, so it can't tell whether the inputs hold the tokens above. If they hold fewer, no tokens move, and yours are detached until `kestrel reattach` recovers them.";
 
 type Origins = BTreeMap<XOnlyPublicKey, (Vec<TapLeafHash>, KeySource)>;
 
@@ -251,6 +252,7 @@ fn review_transaction(
         (is_purchase, UNSEEN_OFFER),
         (is_purchase && spends_tokens, OWN_TOKENS),
         (spends_tokens && !is_transfer, DETACHES),
+        (spends_tokens && outputs.iter().any(|paid| paid.tokens > Units(0)), MAY_BE_VOID),
     ];
     Ok(Review::Transaction {
         txid,

@@ -775,3 +775,19 @@ fn an_unsigned_opening_its_ending_and_the_next_order_share_no_key() {
     let keys = Vec::from_iter(keys);
     assert_eq!((keys.len(), std::collections::BTreeSet::from_iter(keys).len()), (8, 8));
 }
+
+/// The node says that the wallet's 1,000 tokens are 1,001, which voids the payment.
+#[test]
+fn the_signer_says_that_a_payment_which_counts_out_too_many_tokens_detaches_them() {
+    let (world, mut watcher, _, mut other) = watched_market();
+    let (signer, to) = (Signer::new(&watcher.seed(), 1), other.wallet.receive(false));
+    let warnings = |psbt: &Psbt| match signer.review(&world.network, psbt) {
+        Ok(Review::Transaction { warnings, .. }) => warnings.join(" "),
+        other => panic!("{other:?}"),
+    };
+    let mut void = psbts_of(&watcher.prepare(&world, send(&to.token_address, 70))).remove(0);
+    void.unsigned_tx.output[2] = crate::cheat::payload(&[(0, 70), (1, 931)], 3);
+    find_nonce(&mut void.unsigned_tx, MARK).unwrap();
+    assert!(warnings(&void).contains("detached"), "{:?}", warnings(&void));
+    assert_eq!(warnings(&psbts_of(&watcher.prepare(&world, send(&to.coin_address, 900)))[0]), "");
+}

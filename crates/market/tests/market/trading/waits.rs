@@ -239,3 +239,26 @@ fn a_resume_that_may_cross_needs_no_synced_node() {
     let resumed = clear(&mut floor, MAKER, resume(), true);
     assert!(matches!(&resumed, Ok(Placement::Quotes(it)) if it.items.len() == 1), "{resumed:?}");
 }
+
+#[test]
+fn a_ladder_that_gains_a_rung_is_still_warned_of_its_best_price() {
+    let mut floor = Floor::new();
+    // The maker asks 100 for each token.
+    let bids = |prices: &[i128]| {
+        let rung = |each: &i128| {
+            let (side, tokens, price) = (Side::Buy, Units(10), Units(10 * each));
+            Rung { side, tokens, price, least: None }
+        };
+        let ladder = Ladder { quotes: prices.iter().map(rung).collect(), ..Ladder::default() };
+        kestrel_wallet::Order::from(Action::Quote(Quoting::Ladder(ladder).into()))
+    };
+    clear(&mut floor, TAKER, bids(&[900]), true).unwrap();
+    for prices in [&[800][..], &[800, 90]] {
+        let order = kestrel_wallet::Order { dry_run: true, ..bids(prices) };
+        let Ok(Placement::Done(outcome)) = clear(&mut floor, TAKER, order, true) else { panic!() };
+        let kestrel_wallet::api::Outcome::Preview(preview) = *outcome else { panic!() };
+        let warning = preview.advice.warning.unwrap_or_default();
+        assert!(warning.contains("700% above"), "{prices:?}: {warning}");
+        assert!(!preview.advice.far_price, "nothing may stop a bid from backing off");
+    }
+}
