@@ -132,7 +132,7 @@ impl Amounts<'_> {
             Claim::Amount(amount) => Some(amount),
             // Kestrel spells out all the tokens that it spends, and has the other side of a swap do so.
             _ if facts.own_key(outpoint)?.branch == Branch::CoinChange
-                && facts.spends_own(&facts.graph.txs[&outpoint.txid]) =>
+                && facts.has_signed_whole(&facts.graph.txs[&outpoint.txid]) =>
             {
                 Some(Tokens::ZERO)
             }

@@ -45,6 +45,16 @@ impl Facts<'_> {
         own.any(|from| !left_out.contains(&from))
     }
 
+    /// Whether it has an input of the wallet's beside the offers that it takes, whose signatures leave the
+    /// payload to their buyer.
+    pub fn has_signed_whole(&self, known: &Known) -> bool {
+        let is_lot = |from: &OutPoint| {
+            self.own_key(from).is_some_and(|key| key.branch == Branch::Offer)
+                && self.takes(known, from)
+        };
+        self.spends_own_beside(known, &Vec::from_iter(known.spends().filter(is_lot)))
+    }
+
     /// Whether this wallet or another copy of it has signed a transaction.
     pub fn is_own(&self, known: &Known) -> bool {
         known.made.is_some() || self.spends_own(known)

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::Txid;
 use kestrel_chain::{BlockId, Tx};
+use kestrel_messages::Cause;
 use kestrel_messages::query::Query;
 use kestrel_search::shared_height;
 
@@ -25,9 +26,9 @@ pub(crate) struct Reward {
 }
 
 impl Reader<'_> {
-    /// The open transactions whose unknown ancestors may have been replaced: providers refuse them or
-    /// what spends them, or they have stayed out of the chain for long after a fork. That includes those
-    /// that the wallet no longer sends, and so gets no verdict on.
+    /// The open transactions whose unknown ancestors may have been replaced: providers may lack their coins
+    /// or those of what spends them, or they have stayed out of the chain for long after a fork. That
+    /// includes those that the wallet no longer sends, and so gets no verdict on.
     pub fn orphans(&self) -> impl Iterator<Item = Txid> {
         let is_late = |known: &Known| {
             let fork = self.graph.forks_around(known).1.first().zip(self.search.tip());
@@ -35,8 +36,15 @@ impl Reader<'_> {
                 tip.height >= fork.old_tip.height.saturating_add(FINAL_DEPTH)
             })
         };
+        // Any other cause shows that full nodes had the coins, unless a fork has come since.
+        let may_lack_coins = |txid: Txid| {
+            self.verdicts.cause(txid).is_some_and(|cause| {
+                cause == Cause::Other
+                    || !self.graph.forks_around(&self.graph.txs[&txid]).1.is_empty()
+            })
+        };
         self.graph.open.iter().copied().filter(move |&txid| {
-            (self.verdicts.is_refused(txid)
+            (may_lack_coins(txid)
                 || self.view().doubt(txid) == Some(Doubt::Missing)
                 || is_late(&self.graph.txs[&txid]))
                 && self.unknown_parents(txid).next().is_some()

@@ -7,6 +7,7 @@ use bitcoin::{BlockHash, OutPoint, Transaction};
 use kestrel_chain::{BlockId, Tx};
 use kestrel_messages::{Ancestors, Archive};
 use kestrel_wallet::api::{Activity, RefusedPart, State, Units};
+use kestrel_wallet::limits::MAX_SIGNING_LAG_BLOCKS;
 use kestrel_wallet::query::{Answer, Query};
 use kestrel_wallet::{Action, Ledger, backup};
 
@@ -622,4 +623,44 @@ fn a_purchase_that_a_fork_has_revived_ends_if_that_fork_has_replaced_its_ancesto
     trace(&mut world, &mut buyer);
     assert_eq!(buyer.state(id), State::Conflicted);
     assert_all_free(&mut world, &mut buyer);
+}
+
+/// Whether a liar that shows the mined parent of a maker's coin sends the search of a taker back, when most
+/// providers refuse its swap in these words.
+fn is_sent_back_by_a_mined_ancestor(refusal: &str) -> bool {
+    let (mut world, mut maker, mut taker) = market();
+    let id = swap(&mut world, &mut maker, &mut taker);
+    let txid = taker.wallet.activity(id).unwrap().txid.unwrap();
+    let parent = world.transaction(world.inputs(txid)[0].txid).unwrap().clone();
+    (0..MAX_SIGNING_LAG_BLOCKS + 9).for_each(|_| world.mine_only(Vec::new()));
+    taker.sync(&mut world);
+    taker.wallet.submitted(txid, Some(refusal));
+    let made_up = BlockId { height: world.height(), hash: BlockHash::from_byte_array([7; 32]) };
+    let liar = Provider::new(move |world, query| match query {
+        Query::StaleTips => Some(Answer::StaleTips(vec![made_up])),
+        Query::Ancestors { block, .. } => {
+            Some(Answer::Ancestors { shown: vec![Tx::strip(&parent)], next: *block })
+        }
+        _ => world.answer(query),
+    });
+    let (mut line, shown) = (Line::to([Provider::honest(), liar]), world.shown());
+    let mut was_barred = false;
+    line.run((&world, &shown), &mut taker.wallet, Duration::from_secs(20), |wallet| {
+        was_barred |= wallet.ready_to_sign(&shown).is_err();
+    });
+    was_barred
+}
+
+#[test]
+fn a_liar_bars_no_order_with_the_mined_ancestors_of_a_swap_whose_coins_full_nodes_have() {
+    for refusal in ["txn-mempool-conflict", "mempool min fee not met"] {
+        assert!(!is_sent_back_by_a_mined_ancestor(refusal), "{refusal}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug mined-ancestors-send-search-back")]
+fn nor_with_those_of_a_swap_whose_coins_they_may_lack() {
+    let was_barred = is_sent_back_by_a_mined_ancestor("bad-txns-inputs-missingorspent");
+    assert!(!was_barred, "open bug mined-ancestors-send-search-back");
 }

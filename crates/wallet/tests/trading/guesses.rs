@@ -199,6 +199,8 @@ fn a_sale_whose_amount_is_only_claimed_is_no_sign_of_a_gap() {
     found.search(&world, HONEST, true);
     found.wallet.conclude(&all, &[], &[HONEST], u32::MAX);
     assert_eq!(found.balance(&world).coin.found, Units(seller.audit(&mut world).1 + 546));
+    let coverage = kestrel_wallet::Subject::progress(&found.wallet).coverage();
+    assert_eq!((coverage.gap, coverage.is_rescanning), (None, false), "the review has no gap");
     assert!(found.wallet.info().gaps.iter().all(|gap| !gap.contains("has not found all")));
 }
 
@@ -413,4 +415,46 @@ fn a_restored_wallet_keeps_its_amounts_while_new_blocks_await_the_search() {
     found.wallet.follow(&world.shown());
     assert_eq!(found.wallet.history(None, 9, false).block, Some(world.shown().block()));
     assert_eq!(found.items()[0].tokens, Some(Units(-5)));
+}
+
+#[test]
+fn a_remainder_that_a_buyer_has_put_on_an_offers_price_is_not_claimed_to_be_nothing() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (_, offer) = seller.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    let preview = crate::orders::preview(&mut buyer, &world, Action::Take(offer)).unwrap();
+    let psbt = preview.psbt.unwrap().parse::<bitcoin::Psbt>().unwrap();
+    let mut tx = psbt.extract_tx_unchecked_fee_rate();
+    tx.output[2] = payload(&[(1, 50)], 0);
+    kestrel_ledger::find_nonce(&mut tx, crate::world::MARK).unwrap();
+    world.send(Cheat::new(&buyer).sign(&world, tx)).unwrap();
+    wait(&mut world, &mut seller, 7);
+    seller.place(&mut world, send(&buyer.wallet.receive(false).token_address, 950));
+    wait(&mut world, &mut seller, 1);
+    let truth = seller.items();
+    for item in seller.restored(&mut world, 0).items() {
+        let same = truth.iter().find(|it| it.txid == item.txid && it.kind == item.kind);
+        let (same, likely) =
+            (same.expect("its kind is right"), crate::trader::likely_tokens(&item));
+        assert!(likely.is_none() || likely == same.tokens, "{likely:?}, not {:?}", same.tokens);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug strangers-dust-bars-restored-exports")]
+fn a_strangers_dust_on_a_change_key_bars_no_export_of_a_restored_wallet() {
+    let (mut world, mut trader, mut other) = market();
+    let change = change_script(&mut world, &mut trader, &mut other);
+    let small = world.pay(&other.wallet.receive(true).coin_script, 1_000, 0);
+    world
+        .send(Cheat::new(&other).sign(&world, build(&[small], vec![output(546, &change)])))
+        .unwrap();
+    wait(&mut world, &mut trader, 7);
+    trader.wallet.csv().unwrap();
+    let mut words = trader.restored(&mut world, 0);
+    let export = words.wallet.csv();
+    crate::desk::open(&mut words, 1).unwrap();
+    words.sync(&mut world);
+    words.wallet.csv().expect("the remedy that the refusal names");
+    assert!(export.is_ok(), "open bug strangers-dust-bars-restored-exports: {export:?}");
 }
