@@ -21,3 +21,15 @@ A transaction that spends unmined change is mined after its ancestors, so its 20
 | **Share the key** | Chosen. It links transactions, and loses nothing |
 | Wait for a block | A maker could fill only about 20 swaps in a block, and 20 keys that are never paid would stop the wallet |
 | Pass the gap, and later fill it with keys that nothing can pay any more | If the 21st alone was mined, other BIP86 wallets would miss its change meanwhile |
+
+## Why no cure keeps the promise to other wallets
+
+Take 21 unmined transactions that don't descend from each other. A block may hold any one of them alone. A wallet with a gap limit of 20 must then find its change, so each must pay a key that is already paid or one of the next 20. Two of them therefore share a key, or one uses a paid key again. Every way out gives up a premise:
+
+| Way out | What it gives up |
+|---|---|
+| The gap of half a ring, as for token change | Other wallets need a higher gap limit for change, and their owner can't know that from the addresses that it has handed out |
+| Make the 21st spend the change of an earlier one | That links the two more firmly than an address does, and ties a payment to another's fate |
+| Pay the receiving chain's next keys | It moves the bound to 40, and payers may have those addresses |
+| Pay a key in the token account | No other wallet finds that coin |
+| Wait for a block | As above |

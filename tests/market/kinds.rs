@@ -198,8 +198,11 @@ fn so_may_that_of_a_ladder_a_change_or_a_limit_orders_cancellation() {
         };
         let preview = post(None, "dry_run", json!(true));
         [preview["key"].as_str().unwrap(), &path].map(|key| {
-            assert_eq!(post(Some(key), fee, json!(2))["code"], Value::Null);
-            post(Some(key), fee, json!(3))["code"].take()
+            let [first, repeat] = [2, 3].map(|rate| post(Some(key), fee, json!(rate)));
+            let id = |reply: &Value| reply.pointer("/items/0/id").or(reply.get("id"))?.as_u64();
+            assert!(first["code"].is_null() && id(&first).is_some(), "{first}");
+            assert!(!repeat["code"].is_null() || id(&repeat) == id(&first), "{repeat}");
+            repeat["code"].clone()
         })
     });
     // A bare key stands for a quote's fee settings too, but not for what its owner's own transactions pay.

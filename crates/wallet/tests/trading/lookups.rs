@@ -1,6 +1,7 @@
 //! The searcher after an absence and in a restore, among providers that lie, flood, lag and prune.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_wallet::api::Units;
@@ -173,7 +174,19 @@ fn one_slow_honest_provider_among_thirteen_quick_liars_is_enough_and_they_cost_l
             assert_eq!((coin.found_at, coin.found), (Some(tip), held));
             match number < liars().len() - 3 {
                 true => assert_whole(&world, &mut away),
-                false => assert_ne!(coin.block, tip),
+                false => {
+                    let (truth, sure) = (Truth::of(&world, &away), coin.block.height);
+                    assert!(sure <= stale.block().height);
+                    assert_eq!(coin.total, Some(truth.holdings(sure).1));
+                    let history = away.wallet.history(None, usize::MAX, false);
+                    assert_eq!(history.incomplete_from, Some(sure + 1));
+                    let mined = history.items.iter().filter(|item| item.block.is_some());
+                    assert_eq!(
+                        BTreeSet::from_iter(mined.flat_map(|item| item.txid)),
+                        truth.txids()
+                    );
+                    truth.check_searched(&world, &mut away);
+                }
             }
             assert!(line.bytes < 1_000_000, "liar {number} cost {} bytes", line.bytes);
         }

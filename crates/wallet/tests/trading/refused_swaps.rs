@@ -152,3 +152,20 @@ fn a_payment_or_a_list_ends_the_limit_order_that_its_preview_calls_ended() {
         assert_eq!(running(&taker.wallet), (0, 0), "{action:?}");
     }
 }
+
+#[test]
+fn a_purchase_that_providers_accept_beside_the_offer_that_took_its_coin_says_why_it_counts_for_nothing()
+ {
+    let (mut world, mut seller, mut buyer) = market();
+    let (_, offer) = seller.list(&mut world, 100, 9_000);
+    buyer.sync(&mut world);
+    world.fee_floor = 5;
+    let purchase = attempt(&mut world, &mut buyer, Action::Take(offer));
+    let opening = buyer.place(&mut world, at(9.0, crate::trader::sell(50, 9_000)));
+    buyer.wallet.submitted(purchase.txid.unwrap(), None::<&str>);
+    let item = buyer.wallet.activity(purchase.id).unwrap();
+    assert_eq!((item.state, &item.refusal, item.fee), (State::Pending, &None, Some(Units(0))));
+    assert!(item.paused.unwrap().contains("a later transaction has one of its coins"));
+    let balance = buyer.balance(&world);
+    assert_eq!((balance.tokens.pending.0, -balance.coin.pending.0), (0, opening.fee.unwrap().0));
+}

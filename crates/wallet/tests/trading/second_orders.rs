@@ -100,3 +100,23 @@ fn an_unsynced_maker_may_move_its_ladder_only_away_from_takers() {
     assert_eq!(place(&unsynced, 101, 19_000), Some(Error::Unsynced));
     assert_eq!(place(&unsynced, 100, 9_001), None);
 }
+
+#[test]
+fn a_ladder_that_is_renewed_by_backing_off_gets_no_new_fee_budget_and_no_new_amount() {
+    let (mut world, mut maker, _) = market();
+    let mut budgets = Vec::new();
+    for round in 0..4 {
+        let (tokens, price) = (Units(900), Units(900_000 + i128::from(round)));
+        let quotes = vec![Rung { side: Side::Sell, tokens, price, least: None }];
+        let order = quoting(Quoting::Ladder(Ladder { quotes, ..Ladder::default() }), None);
+        let (shown, time) = (world.shown(), 500 * round);
+        let proposal = Proposal::new(&mut maker.wallet, &shown, time, &order).unwrap();
+        assert_eq!(proposal.listed().unwrap().only_backs_off(), round > 0);
+        proposal.place(false).unwrap();
+        maker.wallet.restock(&shown, time).unwrap();
+        wait(&mut world, &mut maker, 1);
+        let left = maker.items().into_iter().find_map(|it| it.live).unwrap().fee_budget;
+        budgets.push((left.0, maker.wallet.trading_fees_since(0).0));
+    }
+    assert!(budgets.iter().all(|&(left, all)| left < all && all == budgets[0].1), "{budgets:?}");
+}

@@ -16,6 +16,8 @@ struct Effect {
     height: u32,
     tokens: i128,
     coin: i128,
+    /// The base coin on its outputs to the wallet, change included.
+    paid_in: i128,
     spends_own: bool,
 }
 
@@ -28,6 +30,10 @@ pub fn has_moved(item: &Activity) -> bool {
 impl Truth {
     pub fn of(world: &World, trader: &Trader) -> Self {
         Self::at(world, trader.scripts(), world.shown().block())
+    }
+
+    pub fn txids(&self) -> BTreeSet<Txid> {
+        self.0.keys().copied().collect()
     }
 
     /// Of the chain that ends at `tip`, which may have been replaced.
@@ -58,9 +64,10 @@ impl Truth {
                 if !changes.is_empty() {
                     let (tokens, coin) =
                         changes.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+                    let paid_in = changes[spent.len()..].iter().map(|it| it.1).sum();
                     effects.insert(
                         txid,
-                        Effect { height, tokens, coin, spends_own: !spent.is_empty() },
+                        Effect { height, tokens, coin, paid_in, spends_own: !spent.is_empty() },
                     );
                 }
             }
@@ -71,6 +78,10 @@ impl Truth {
     /// What a mined transaction did to the wallet's tokens and base coin.
     pub fn effect(&self, txid: Txid) -> Option<(i128, i128)> {
         self.0.get(&txid).map(|effect| (effect.tokens, effect.coin))
+    }
+
+    pub fn paid_in(&self, heights: std::ops::RangeInclusive<u32>) -> i128 {
+        self.0.values().filter(|it| heights.contains(&it.height)).map(|it| it.paid_in).sum()
     }
 
     pub fn holdings(&self, height: u32) -> (Units, Units) {

@@ -398,7 +398,14 @@ fn lose_cancellation_without_reserve(payees: &[String]) {
     let (mut world, mut seller) = seller_without_reserve();
     for to in payees {
         seller.unlock();
-        if seller.order(&mut world, Action::Send { to: to.clone(), amount: None }).is_err() {
+        let sent = seller.order(&mut world, Action::Send { to: to.clone(), amount: None });
+        assert_eq!(sent.is_ok(), to.starts_with("kst"), "{sent:?}");
+        if let Err(refusal) = sent {
+            let keeps_coin = "this would leave no base coin for cancelling items 4, 5";
+            assert!(
+                matches!(&refusal, Error::WrongState(why) if why.starts_with(keeps_coin)),
+                "{refusal}"
+            );
             let outputs = seller.wallet.outputs(&world.shown()).unwrap().outputs;
             let coins = Vec::from_iter(outputs.iter().filter(|it| it.tokens == Units(0)));
             let value = coins.iter().map(|it| it.coin.0 as u64).sum::<u64>() - 9_000;

@@ -48,8 +48,11 @@ fn pass(line: &mut Line, world: &World, trader: &mut Trader, heard: &[usize], se
             let coin = wallet.balance(&shown).unwrap().coin;
             let held = truth.holdings(coin.block.height).1;
             assert!(coin.total.is_none_or(|it| it == held), "{coin:?}");
-            let most = if coin.found_at == Some(coin.block) { held } else { coin.found };
-            assert!(coin.total.is_none() || coin.spendable <= most, "{coin:?}");
+            // Liars can hide a later spend, but can invent no coin.
+            let later = coin.block.height + 1..=coin.found_at.map_or(0, |at| at.height);
+            let is_real =
+                coin.spendable <= coin.found && coin.found.0 <= held.0 + truth.paid_in(later);
+            assert!(coin.total.is_none() || is_real, "{coin:?}");
         });
     }
 }
