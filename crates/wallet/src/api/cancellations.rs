@@ -19,7 +19,8 @@ pub struct CancelOffers {
 pub struct Cancellations {
     /// Those that the wallet has not seen mined, in the order in which to send them.
     pub cancellations: Vec<Cancellation>,
-    /// The items of the offers that buyers can take, and that have no cancellation or one that providers refuse.
+    /// The items of the offers that buyers can take, and that have no cancellation, or one that providers
+    /// refuse, or one for which full nodes have no room until a block.
     pub still_open: Vec<u64>,
     /// False while the wallet may have offers that its search has not found.
     #[serde(default)]

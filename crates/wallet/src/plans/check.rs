@@ -365,6 +365,34 @@ impl<'a> Purse<'a> {
     pub fn check_chain(&self, tx: &Transaction, foreign: &[Parent]) -> Result<()> {
         check_chain(self, tx, foreign, &[])
     }
+
+    /// Whether full nodes have no room for a signed cancellation, which goes before any that was signed later.
+    pub fn is_crowded_out(&self, cancellation: Txid) -> bool {
+        let known = &self.graph.txs[&cancellation];
+        let evicted = self.graph.evicted_by(known.spends());
+        let is_absent = |txid: &Txid| {
+            let other = &self.graph.txs[txid];
+            evicted.contains(txid)
+                || other.order > known.order
+                    && matches!(self.activities.purpose(*txid, other), Some((_, Role::Cancel)))
+        };
+        let lineage = Lineage::of(self.graph, known.spends(), &[]);
+        check_ancestors(&known.tx, &lineage).is_err()
+            || !has_room(self, &known.tx, &lineage, is_absent, |_| Vec::new())
+    }
+
+    /// The same for one that follows the `earlier` ones of its order, and rests on none of them.
+    pub fn would_be_crowded_out(&self, tx: &Transaction, earlier: &[&Checked]) -> bool {
+        let planned = earlier.iter().map(|it| &it.psbt.unsigned_tx).chain([tx]);
+        let evicted = self.graph.evicted_by(planned.flat_map(spends));
+        let children = |kin: &[Txid]| {
+            let is_child =
+                |it: &&Checked| spends(&it.psbt.unsigned_tx).any(|from| kin.contains(&from.txid));
+            earlier.iter().copied().filter(is_child).collect()
+        };
+        let lineage = Lineage::of(self.graph, spends(tx), &[]);
+        !has_room(self, tx, &lineage, |txid| evicted.contains(txid), children)
+    }
 }
 
 /// Refuses one more ancestor, descendant or member of a cluster than full nodes would take. The `earlier`
@@ -379,17 +407,31 @@ fn check_chain(
     check_ancestors(tx, &lineage)?;
     let planned = earlier.iter().map(|it| &it.psbt.unsigned_tx).chain([tx]);
     let evicted = graph.evicted_by(planned.flat_map(spends));
-    let earlier_vbytes: u64 = earlier.iter().map(|it| it.sized().vsize() as u64).sum();
+    // What rests on a transaction that its own order replaces is kept back, and needs no room now.
+    let is_relayed = !earlier.is_empty()
+        && lineage.transactions().any(|(txid, _)| evicted.contains(&txid))
+        || has_room(purse, tx, &lineage, |txid| evicted.contains(txid), |_| earlier.to_vec());
+    is_relayed.then_some(()).ok_or_else(too_long_chain)
+}
+
+/// Whether `tx` can join its cluster, and the descendants of each of its ancestors. `planned` gives the
+/// unsigned transactions that join some of the wallet's before it does.
+fn has_room<'a>(
+    purse: &Purse,
+    tx: &Transaction,
+    lineage: &Lineage,
+    is_absent: impl Fn(&Txid) -> bool,
+    planned: impl Fn(&[Txid]) -> Vec<&'a Checked>,
+) -> bool {
     let fit = |mut kin: Vec<Txid>, most| {
-        kin.retain(|txid| !evicted.contains(txid) && !purse.view().is_outranked(*txid));
-        fits(tx, kin.len() + earlier.len(), most, graph.weigh(&kin).1 + earlier_vbytes)
+        kin.retain(|txid| !is_absent(txid) && !purse.view().is_outranked(*txid));
+        let planned = planned(&kin);
+        let planned_vbytes: u64 = planned.iter().map(|it| it.sized().vsize() as u64).sum();
+        fits(tx, kin.len() + planned.len(), most, purse.graph.weigh(&kin).1 + planned_vbytes)
     };
     let ancestors = || lineage.transactions().map(|(txid, _)| txid);
-    // What rests on a transaction that its own order replaces is kept back, and needs no room now.
-    let is_relayed = !earlier.is_empty() && ancestors().any(|it| evicted.contains(&it))
-        || fit(cluster(graph, ancestors()), MAX_RELAYED_CLUSTER)
-            && ancestors().all(|it| fit(progeny(graph, [it]), MAX_RELAYED_CHAIN));
-    is_relayed.then_some(()).ok_or_else(too_long_chain)
+    fit(cluster(purse.graph, ancestors()), MAX_RELAYED_CLUSTER)
+        && ancestors().all(|it| fit(progeny(purse.graph, [it]), MAX_RELAYED_CHAIN))
 }
 
 /// Refuses a transaction with more unconfirmed ancestors than full nodes would take.

@@ -92,14 +92,17 @@ impl Series {
         Ok(())
     }
 
-    /// Adds a cancellation that rests on no other step, so that full nodes take it alone.
-    pub fn push_apart(&mut self, gate: &Gate, mut plan: Plan) -> Result<()> {
+    /// Adds a cancellation that rests on no other step, so that full nodes take it alone. It says whether
+    /// they have no room for it after those steps, until a block mines its ancestors.
+    pub fn push_apart(&mut self, gate: &Gate, mut plan: Plan) -> Result<bool> {
         let last = plan.funded.psbt.unsigned_tx.output.last().map(|it| &it.script_pubkey);
         let is_new = last == Some(&gate.keys.next_script(Branch::CoinChange));
         let change = is_new.then(|| self.free_script(gate, Branch::CoinChange));
         self.give_own_keys(gate, &mut plan.funded.psbt, change)?;
-        self.0.push(Step { checked: gate.check_plan(&plan)?, plan, listing: None });
-        Ok(())
+        let (checked, earlier) = (gate.check_plan(&plan)?, Vec::from_iter(self.checked()));
+        let is_crowded_out = gate.would_be_crowded_out(&plan.funded.psbt.unsigned_tx, &earlier);
+        self.0.push(Step { checked, plan, listing: None });
+        Ok(is_crowded_out)
     }
 
     fn checked(&self) -> impl Iterator<Item = &Checked> {

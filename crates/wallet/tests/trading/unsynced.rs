@@ -231,3 +231,29 @@ fn an_unsynced_maker_may_only_back_off() {
     }
     assert_eq!(maker.wallet.activity(id).unwrap().coin, Some(Units(300 * 301)));
 }
+
+/// Full nodes take 25 descendants, so 16 unmined openings leave room for 9 cancellations.
+#[test]
+fn the_offers_whose_cancellations_a_full_chain_has_no_room_for_are_named_as_open() {
+    let (mut world, mut seller, _) = market();
+    let ids = Vec::from_iter((0..16).map(|_| seller.place(&mut world, sell(10, 9_000)).id));
+    let ledger = unsynced_at(&world, world.height());
+    let first = preview(&mut seller, &ledger).advice.warnings;
+    let signed = sign(&mut seller, &ledger, Agreed::default()).unwrap();
+    assert_eq!(signed.still_open, ids[9..]);
+    assert_eq!(preview(&mut seller, &ledger).advice.warnings, first);
+    let [left, ended] = &first[..] else { panic!("{first:?}") };
+    let named = |text: &str| {
+        let list = text.split([':', '.']).next().unwrap().split(", as").next().unwrap();
+        Vec::from_iter(list.split([' ', ',']).filter_map(|it| it.parse::<u64>().ok()))
+    };
+    assert!(left.starts_with("This leaves") && ended.starts_with("This cancels"), "{first:?}");
+    assert_eq!([named(ended), named(left)], [&ids[..9], &ids[9..]], "{first:?}");
+
+    // The same lines do once a block has made room.
+    world.mine(1);
+    signed.cancellations.iter().for_each(|it| world.send(read(&it.transaction)).unwrap());
+    world.mine(1);
+    seller.sync(&mut world);
+    assert!(ids.iter().all(|&id| seller.state(id) == State::Cancelled));
+}

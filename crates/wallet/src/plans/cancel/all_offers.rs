@@ -2,6 +2,9 @@
 //!
 //! Each cancellation spends its offer's output and nothing else, and pays only this wallet. So however
 //! stale the wallet's view is, it either costs that offer's reserve or can't be mined at all.
+//!
+//! Unlike a synced cancellation, none replaces an opening whose chain is full, since not every full node
+//! takes a replacement. Such an offer's cancellation is signed too, and the offer is named as open.
 
 use std::collections::BTreeSet;
 
@@ -22,6 +25,7 @@ impl Canceller<'_> {
     pub fn plan_all_offers(&self, ledger: &dyn Ledger) -> Result<Recall> {
         let block = self.history_block().ok_or(Error::Unsynced)?;
         let (mut series, mut ids, mut warnings) = (Series::default(), Vec::new(), Vec::new());
+        let mut crowded_out = Vec::new();
         if !self.knows_every_offer(ledger) {
             self.search.lost_below().ok_or(Error::Rescanning(self.scanned()))?;
             warnings.push(PRUNED.into());
@@ -31,20 +35,36 @@ impl Canceller<'_> {
             for (lot, threat) in threats.into_iter().filter_map(|it| Some((it.lot?, it))) {
                 let added = self.plan_from_reserve(ledger, (id, threat), lot).and_then(|funded| {
                     let plan = funded.map(|it| Plan::of(Item::Old(id), Role::Cancel, it));
-                    plan.map_or(Ok(()), |plan| series.push_apart(&self.gate(ledger), plan))
+                    let sent = self.sent_cancellation(&lot);
+                    match plan {
+                        Some(plan) => series.push_apart(&self.gate(ledger), plan),
+                        None => Ok(sent.is_some_and(|(txid, _)| self.is_crowded_out(txid))),
+                    }
                 });
                 match added {
-                    Ok(()) => ids.push(id),
+                    Ok(is_crowded_out) => {
+                        ids.push(id);
+                        crowded_out.extend(is_crowded_out.then_some(id));
+                    }
                     Err(why) => warnings.push(format!("This leaves item {id} open: {why}.")),
                 }
             }
         }
         ids.dedup();
-        if !ids.is_empty() {
+        crowded_out.dedup();
+        if !crowded_out.is_empty() {
+            warnings.push(format!(
+                "This leaves {} open until a block: full nodes have no room for more unconfirmed \
+                 transactions on that chain. Send the cancellations again after the next block.",
+                items(&crowded_out)
+            ));
+        }
+        let ended = Vec::from_iter(ids.iter().copied().filter(|id| !crowded_out.contains(id)));
+        if !ended.is_empty() {
             warnings.push(format!(
                 "This cancels {}, as the wallet knew them at block {}. Each new cancellation pays \
                  its offer's whole reserve, or nothing if a buyer is first.",
-                items(&ids),
+                items(&ended),
                 block.height
             ));
         } else if warnings.is_empty() {

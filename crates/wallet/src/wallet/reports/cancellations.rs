@@ -29,7 +29,9 @@ impl Cancellations {
                     is_cancellation && may_print(&reader, txid)
                 });
                 let own = reader.sent_cancellation(&lot).map(|(txid, _)| txid);
-                if own.is_none_or(|txid| reader.is_refused_cancellation(txid)) {
+                if own.is_none_or(|txid| {
+                    reader.is_refused_cancellation(txid) || wallet.purse().is_crowded_out(txid)
+                }) {
                     still_open.push(id);
                 }
                 for txid in ends.into_iter().chain(own) {
@@ -40,6 +42,8 @@ impl Cancellations {
             }
         }
         still_open.dedup();
+        // Those that were signed first get the room on a full chain.
+        cancellations.sort_by_key(|it| reader.graph.txs[&it.txid].order);
         Self { cancellations, still_open, complete: reader.knows_every_offer(ledger) }
     }
 }
