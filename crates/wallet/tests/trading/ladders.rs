@@ -63,3 +63,31 @@ fn the_fees_of_a_days_trades_count_a_ladders_budget_once_and_while_it_is_open() 
     set(&world, &mut maker, 0, (&Ladder::default(), None)).unwrap();
     assert_eq!(maker.wallet.trading_fees_since(0), Units(0));
 }
+
+#[test]
+fn an_unsynced_ladder_backs_off_though_its_rungs_change_their_order_or_number() {
+    let cases: [(&[(i128, i128)], _); 4] = [
+        (&[(100, 140), (50, 130)], None),
+        (&[(50, 140), (50, 150), (50, 160)], None),
+        (&[(101, 140), (50, 130)], Some(Error::Unsynced)),
+        (&[(100, 140), (50, 119)], Some(Error::Unsynced)),
+    ];
+    for (new, refusal) in cases {
+        let (world, mut maker, _) = market();
+        let ladder = |rungs: &[(i128, i128)]| {
+            let ask = |&(tokens, each): &(i128, i128)| Rung {
+                side: Side::Sell,
+                tokens: Units(tokens),
+                price: Units(tokens * each),
+                least: None,
+            };
+            Ladder { quotes: rungs.iter().map(ask).collect(), ..Ladder::default() }
+        };
+        set(&world, &mut maker, 0, (&ladder(&[(100, 120), (50, 130)]), None)).unwrap();
+        let ledger = crate::unsynced::unsynced_at(&world, world.height());
+        let order = quoting(Quoting::Ladder(ladder(new)), None);
+        let placed =
+            Proposal::new(&mut maker.wallet, &ledger, 0, &order).and_then(|it| it.place(false));
+        assert_eq!(placed.err(), refusal, "{new:?}");
+    }
+}

@@ -6,7 +6,7 @@
 use kestrel_ledger::Tokens;
 
 use crate::api::{Ladder, Rung};
-use crate::base::{Error, Ledger, MAX_QUOTES, Posting, Result, Terms, USUAL_QUOTE_S, amount};
+use crate::base::{Error, Ledger, MAX_QUOTES, Posting, Result, Side, Terms, USUAL_QUOTE_S, amount};
 use crate::intents::Settings;
 use crate::wallet::{Maker, QuotePlan, Scope, Wallet, budget};
 
@@ -31,17 +31,24 @@ impl Wallet {
                 return Err(Error::Changed("the ladder has traded since the preview".into()));
             }
         }
-        let old = self.listings().rungs(time).into_iter();
-        let mut old = Vec::from_iter(old.map(|(quote, it)| (quote, it.settings.quoted.rate.side)));
+        let new = self.maker().rung_settings(time, ladder)?;
+        let old = self.listings().rungs(time);
+        let grown = Vec::from_iter([Side::Buy, Side::Sell].into_iter().filter(|&side| {
+            tokens_on(side, new.iter()) > tokens_on(side, old.iter().map(|(_, it)| &it.settings))
+        }));
+        let mut old =
+            Vec::from_iter(old.iter().map(|(quote, it)| (*quote, it.settings.quoted.rate.side)));
         let mut quotes = Vec::new();
-        for mut settings in self.maker().rung_settings(time, ladder)? {
+        for mut settings in new {
             let terms = settings.quoted.rate;
             let quote =
                 old.iter().position(|(_, side)| *side == terms.side).map(|at| old.remove(at).0);
             let before = quote.and_then(|quote| self.postings.get(quote));
             settings.quota.first_fill = before.map_or(0, |posted| posted.fills.len());
-            // A new price must never be refused for lack of funds, or the old one would stand.
-            if before.is_none_or(|posted| posted.settings.quota.tokens < terms.tokens) {
+            // A new price must never be refused for lack of funds, or the old one would stand. It may
+            // move a large rung to a small one's rank, which adds nothing to its side.
+            let is_larger = before.is_none_or(|posted| posted.settings.quota.tokens < terms.tokens);
+            if is_larger && grown.contains(&terms.side) {
                 self.check_funds(ledger, terms)?;
             }
             quotes.push((quote, settings));
@@ -52,6 +59,11 @@ impl Wallet {
         }
         Ok(plan)
     }
+}
+
+fn tokens_on<'a>(side: Side, rungs: impl Iterator<Item = &'a Settings>) -> u128 {
+    let rungs = rungs.filter(|it| it.quoted.rate.side == side);
+    rungs.map(|it| u128::from(it.quota.tokens.0)).sum()
 }
 
 impl Maker<'_> {
