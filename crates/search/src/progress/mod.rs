@@ -291,7 +291,15 @@ impl Search {
 
     /// Of the blocks since the genesis.
     pub fn coverage(&self) -> Coverage {
-        let Findings { gap, seen_before, .. } = self.findings;
+        self.coverage_after(self.findings.seen_before)
+    }
+
+    /// The same by the rescan under way alone. It may look for keys that the earlier search did not.
+    pub fn coverage_anew(&self) -> Coverage {
+        self.coverage_after(0)
+    }
+
+    fn coverage_after(&self, seen_before: u32) -> Coverage {
         let seen = self.searched().max(seen_before);
         let found = self.whole().max(self.trust.found);
         let [whole, found, vouched, seen_by_most] =
@@ -305,7 +313,7 @@ impl Search {
             sure: whole.min(vouched),
             seen_by_most,
             first: self.position.first,
-            gap,
+            gap: self.findings.gap,
             missed_by: self.completeness.missed_by,
             read_above: self.completeness.read_above,
             horizon: self.horizon().map(|block| block.height),

@@ -115,12 +115,13 @@ impl Reader<'_> {
 
     /// The height from which the history may lack items or their amounts, and why.
     pub fn incomplete(&self) -> Option<(u32, String)> {
-        let coverage = self.coverage();
-        if coverage.gap.is_some() {
-            return Some((self.network.genesis_height, coverage.why_no_total()?));
-        }
+        let lacks_older = self.coverage().lacks_older;
+        let coverage = Coverage { lacks_older, ..self.search.coverage_anew() };
         if coverage.lacks_older {
             return Some((self.network.first_coin_height, coverage.why_no_total()?));
+        }
+        if coverage.gap.is_some() {
+            return Some((self.network.genesis_height, coverage.why_no_total()?));
         }
         if !coverage.is_rescanning && self.lacks_deposit_addresses() {
             return Some((self.network.genesis_height, LACKS_ADDRESSES.into()));

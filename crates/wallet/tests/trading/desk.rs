@@ -485,3 +485,26 @@ fn a_deposit_keeps_its_tokens_if_a_fork_puts_its_sweep_into_the_same_block() {
     use Move::*;
     read_beside(vec![Pay(0, true), Mine(7), Sync { skips: false }, Sweep(0), Fork(7)]);
 }
+
+#[test]
+fn no_block_is_called_complete_before_it_is_searched_for_newly_opened_addresses() {
+    let (mut world, mut desk) = desk();
+    let address = give(&mut desk, Some(3), "").unwrap().coin_address;
+    let Ok(Destination::Coin(script)) = world.network.destination(&address) else { panic!() };
+    world.pay(&script, 9_000, 0);
+    world.mine(1);
+    let paid_at = world.height();
+    world.mine(20);
+    let mut copy = desk.restored(&mut world, 0);
+    open(&mut copy, CUSTOMERS).unwrap();
+    copy.save();
+    for _ in 0..2 {
+        copy.wallet.follow(&world.shown());
+        let feed = Deposits::after(&copy.wallet, None, 9).unwrap();
+        let from = [feed.incomplete_from, copy.wallet.history(None, 1, false).incomplete_from];
+        assert!(from.iter().all(|it| it.is_some_and(|it| it <= paid_at)), "{from:?}");
+        copy.restart(&world);
+    }
+    copy.sync(&mut world);
+    assert_eq!(copy.wallet.history(None, 1, false).incomplete_from, None);
+}

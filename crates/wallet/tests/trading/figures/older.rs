@@ -466,3 +466,13 @@ fn a_minority_vouches_for_no_older_block_however_long_the_rest_are_away() {
     pass(&mut line, &world, &mut found, &[0], 120);
     assert_eq!(found.balance(&world).coin.total, None);
 }
+
+#[test]
+fn a_gap_does_not_make_the_history_of_the_older_blocks_complete() {
+    let (world, mut found) = restored_after(3);
+    let mut line = Line::to([(); 3].map(|()| Provider::pruned(world.height() - 5)));
+    pass(&mut line, &world, &mut found, ALL, 30);
+    let history = found.wallet.history(None, 9, false);
+    assert!(history.items.is_empty() && history.incomplete.unwrap().contains("pruned below"));
+    assert_eq!(history.incomplete_from, Some(world.network.first_coin_height));
+}
