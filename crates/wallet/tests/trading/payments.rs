@@ -516,3 +516,25 @@ fn a_bump_warns_exactly_if_it_leaves_no_coin_to_spend() {
         assert_eq!([is_warned, payer.balance(&world).coin.spendable == Units(0)], [coins == 1; 2]);
     }
 }
+
+#[test]
+fn a_list_is_called_a_repeat_though_it_was_paid_in_capitals_and_another_amount_has_followed() {
+    use kestrel_wallet::api::{Payee, Units};
+    for (in_capitals, is_followed) in [(true, false), (false, true)] {
+        let (mut world, mut payer, mut shop) = crate::trader::market();
+        let to = shop.wallet.receive(false).coin_address;
+        let typed = if in_capitals { to.to_uppercase() } else { to.clone() };
+        let id = payer.place(&mut world, send(&typed, 5_000)).id;
+        if is_followed {
+            payer.place(&mut world, send(&to, 6_000));
+        }
+        let list = Action::SendMany(vec![Payee { to, amount: Units(5_000) }]).into();
+        let shown = world.shown();
+        let preview = kestrel_wallet::Proposal::new(&mut payer.wallet, &shown, 0, &list)
+            .and_then(|mut it| it.preview());
+        let warning = format!(
+            "Item {id} is not mined yet, but may still pay this amount to payee 1 of this list."
+        );
+        assert_eq!(preview.unwrap().advice.warnings, [warning]);
+    }
+}

@@ -2,30 +2,44 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kestrel_ledger::unpaste;
+
 use crate::api::{Payee, PaymentLink, State, Units};
-use crate::base::tidy_address;
 use crate::intents::Action;
 use crate::wallet::Wallet;
 
-/// The newest order that has paid an address, or still may.
-struct Earlier {
+/// An address in lower case, and the amount of a payment to it. None stands for any amount.
+type Payment = (String, Option<i128>);
+
+/// The history keeps an address as it was typed, and scanners give capitals.
+fn payment(to: &str, amount: Option<Units>) -> Payment {
+    (unpaste(to).to_ascii_lowercase(), amount.map(|it| it.0))
+}
+
+/// Gathers the newest order that has made each payment, or still may.
+struct Search {
+    open: BTreeSet<Payment>,
     /// The start of a sentence, such as "Item 7 has already paid".
-    subject: String,
-    amounts: Vec<Units>,
+    found: BTreeMap<Payment, String>,
 }
 
-/// Gathers them, for the addresses that have none yet.
-struct Search<'a> {
-    open: BTreeSet<&'a str>,
-    found: BTreeMap<&'a str, Earlier>,
-}
+impl Search {
+    fn seeks_address(&self, to: &str) -> bool {
+        let any = payment(to, None);
+        self.open.range(&any..).next().is_some_and(|(address, _)| *address == any.0)
+    }
 
-impl Search<'_> {
+    fn answered_by(&self, Payee { to, amount }: &Payee) -> Vec<Payment> {
+        let both = [Some(*amount), None].into_iter().map(|amount| payment(to, amount));
+        both.filter(|it| self.open.contains(it)).collect()
+    }
+
     fn note(&mut self, subject: &str, payees: &[Payee]) {
         for payee in payees {
-            let Some(address) = self.open.take(payee.to.as_str()) else { continue };
-            let amounts = payees.iter().filter(|it| it.to == address).map(|it| it.amount).collect();
-            self.found.insert(address, Earlier { subject: subject.into(), amounts });
+            for payment in self.answered_by(payee) {
+                self.open.remove(&payment);
+                self.found.insert(payment, subject.into());
+            }
         }
     }
 }
@@ -33,43 +47,41 @@ impl Search<'_> {
 impl Wallet {
     /// A link is one request, so a second payment of it is likely a slip.
     pub fn caution_for_link(&self, link: &PaymentLink) -> Option<String> {
-        let (_, Earlier { subject, amounts }) =
-            self.earlier_payments([link.address.as_str()].into(), None).pop_first()?;
-        let is_same = link.amount.is_some_and(|sum| amounts.contains(&sum));
-        let what = if is_same { "this amount to " } else { "" };
+        let sought = [link.amount, None].map(|amount| payment(&link.address, amount));
+        let ((_, amount), subject) = self.earlier_payments(sought.into(), None).pop_last()?;
+        let what = if amount.is_some() { "this amount to " } else { "" };
         Some(format!("{subject} {what}this link's address."))
     }
 
     /// `own` is the number under which the order itself waits for a signer.
     pub(super) fn cautions_for_list(&self, action: &Action, own: Option<u64>) -> Vec<String> {
         let Action::SendMany(payees) = action else { return Vec::new() };
-        let tidied = Vec::from_iter(payees.iter().map(|it| (tidy_address(&it.to), it.amount)));
-        let numbered = || tidied.iter().zip(1..);
+        let payments = Vec::from_iter(payees.iter().map(|it| payment(&it.to, Some(it.amount))));
+        let numbered = || payments.iter().zip(1..);
 
         let mut seen = BTreeMap::new();
-        let mut twins = numbered().filter_map(|((to, amount), number)| {
-            let first = *seen.entry((to, amount.0)).or_insert(number);
+        let mut twins = numbered().filter_map(|(payment, number)| {
+            let first = *seen.entry(payment).or_insert(number);
             (first != number).then(|| {
                 format!(
                     "Payees {first} and {number} of this list have the same address and amount."
                 )
             })
         });
-        let earlier = self.earlier_payments(tidied.iter().map(|(to, _)| &**to).collect(), own);
-        let mut paid = numbered().filter_map(|((to, amount), number)| {
-            let Earlier { subject, .. } =
-                earlier.get(&**to).filter(|it| it.amounts.contains(amount))?;
+        let earlier = self.earlier_payments(payments.iter().cloned().collect(), own);
+        let mut paid = numbered().filter_map(|(payment, number)| {
+            let subject = earlier.get(payment)?;
             Some(format!("{subject} this amount to payee {number} of this list."))
         });
         [first_of(&mut paid), first_of(&mut twins)].into_iter().flatten().collect()
     }
 
-    fn earlier_payments<'a>(
+    fn earlier_payments(
         &self,
-        addresses: BTreeSet<&'a str>,
+        sought: BTreeSet<Payment>,
         own: Option<u64>,
-    ) -> BTreeMap<&'a str, Earlier> {
-        let mut search = Search { open: addresses, found: BTreeMap::new() };
+    ) -> BTreeMap<Payment, String> {
+        let mut search = Search { open: sought, found: BTreeMap::new() };
         let waiting = self.waiting.iter();
         for (number, order) in
             waiting.filter(|(at, it)| Some(*at) != own && !self.is_carried_out(it))
@@ -81,9 +93,9 @@ impl Wallet {
             if search.open.is_empty() {
                 break;
             }
-            let is_sought = |to: &String| search.open.contains(to.as_str());
+            let is_sought = |to: &String| search.seeks_address(to);
             let listed = self.batches.find(id).map_or(&[][..], |(it, place)| &it.parts[place].1);
-            let has_payee = listed.iter().any(|it| is_sought(&it.to))
+            let has_payee = listed.iter().any(|it| !search.answered_by(it).is_empty())
                 || self.activities.is(id, |it| it.to.as_ref().is_some_and(is_sought));
             let Some(item) = has_payee.then(|| self.activity(id).ok()).flatten() else { continue };
             let subject = match item.state {
