@@ -156,7 +156,7 @@ fn what_is_paid_out_of_reach_counts_in_no_copy_until_one_has_moved_it_in() {
 #[test]
 fn a_restored_copy_that_cannot_find_a_migrations_input_lists_a_receipt_and_exports() {
     for (chain, sats, tokens) in [(TOKEN_CHAIN, 546, 500), (COIN_CHAIN, 70_000, 0)] {
-        for is_bumped in [false, true] {
+        for amendment in [None, Some(Action::Bump as fn(_) -> _), Some(Action::Cancel)] {
             let (mut world, mut owner, _) = market();
             world.pay(&script_at(&owner, chain, 3_000), sats, tokens);
             world.mine(20);
@@ -164,8 +164,8 @@ fn a_restored_copy_that_cannot_find_a_migrations_input_lists_a_receipt_and_expor
             owner.wallet.rescan(0);
             owner.sync(&mut world);
             let id = owner.place(&mut world, Action::Migrate).id;
-            if is_bumped {
-                owner.place(&mut world, Action::Bump(id));
+            if let Some(amendment) = amendment {
+                owner.place(&mut world, amendment(id));
             }
             world.mine(10);
             let mut copy = owner.restored(&mut world, 0);

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, TxIn, TxOut, Txid};
 use kestrel_ledger::Tokens;
 
-use crate::base::{Error, Fee, Ledger, RENEWAL_FEE_FACTOR, Result, items, spends};
+use crate::base::{
+    Error, Fee, Ledger, MIGRATION_VERSION, RENEWAL_FEE_FACTOR, Result, items, spends,
+};
 use crate::facts::{Known, Lineage, ancestry, progeny};
 use crate::intents::Threat;
 use crate::plans::{Canceller, Draft, Funded, Spendable};
@@ -71,7 +73,9 @@ impl Canceller<'_> {
             held.or_else(|| amounts.spent(txid, from)).or_else(|| amounts.claimed(from))
         });
         let tokens = spent.map(|amount| amount.0).sum();
-        Ok(self.draft_to_self(inputs, tokens))
+        // A migration's inputs come into the rings by its cancellation too.
+        let is_migration = self.graph.txs[&txid].tx.version == MIGRATION_VERSION;
+        Ok(Draft { is_migration, ..self.draft_to_self(inputs, tokens) })
     }
 
     fn why_no_rival(&self, txid: Txid) -> String {
