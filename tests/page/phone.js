@@ -5,7 +5,7 @@ import { X509Certificate } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { Tab } from "./browser.js";
-import { kestrel } from "./world.js";
+import { eventually, kestrel } from "./world.js";
 
 const PHONE = { viewport: { width: 390, height: 844 }, ignoreHTTPSErrors: true };
 
@@ -65,6 +65,12 @@ export function phone(test) {
     await tab.press("Dismiss", tab.region("While you were away"));
     await tab.misses("While you were away");
     assert.notDeepEqual((await node.call("/v1/wallet/news")).notices, []);
+    // What has left the news is news again if it returns, as a deposit does after a fork.
+    await tab.alter("/v1/wallet/news", () => ({ notices: [], cursor: "none" }));
+    await page.reload();
+    await eventually(() => page.evaluate(() => localStorage.getItem("dismissed") === "[]"));
+    await tab.unroute();
+    await tab.press("Dismiss", tab.region("While you were away"));
     await page.reload();
     for (const [view, text] of [
       ["History", "As of"],

@@ -97,6 +97,9 @@ export function notify() {
   if (!notices) return;
   const fresh = notices.filter((notice) => known && !known.has(tag(notice)));
   known = new Set(notices.map(tag));
+  // A notice that has given way to another is news again if it returns.
+  const dismissed = dismissedHere.value?.filter((it) => known?.has(it));
+  if (dismissed?.length !== dismissedHere.value?.length) dismissedHere.set(dismissed);
   if (fresh.length === 0 || !isOn() || document.hasFocus()) return;
   const body = fresh[0].text + (fresh.length > 1 ? ` And ${fresh.length - 1} more.` : "");
   // With a tag, several tabs give one notification.

@@ -77,7 +77,7 @@ impl Bookmark {
     responses((status = OK, body = News), Refusal))]
 async fn news(State((purse, seen)): State<(Purse, Bookmark)>) -> Reply<News> {
     let (after, time) = (seen.get().await, purse.time());
-    let news = purse.with(move |wallet, _| Ok(wallet.news(after, NEWS_PAGE, time)));
+    let news = purse.with(move |wallet, _| Ok(wallet.unseen_news(after, NEWS_PAGE, time)));
     news.await.map(Json).map_err(|error| purse.refusal(error))
 }
 
@@ -101,7 +101,7 @@ async fn herald(purse: Purse, program: PathBuf, told: Bookmark) {
     loop {
         let time = purse.time();
         let read = purse.serve(move |wallet, _| {
-            Ok::<_, Error>(wallet.news(after.or(Some(wallet.cursor())), usize::MAX, time))
+            Ok::<_, Error>(wallet.news(after.or(Some(wallet.cursor())), time))
         });
         let Ok(News { notices, cursor, .. }) = read.await else {
             sleep(PULSE).await;

@@ -40,11 +40,11 @@ pub struct Notice {
 pub struct News {
     /// Newest first, with at most one for each item.
     pub notices: Vec<Notice>,
-    /// Whether older ones were left out.
+    /// Whether older ones were left out. Warnings are the last to be left out.
     pub more: bool,
     /// Why there may be others that the wallet can't tell of.
     pub incomplete: Option<String>,
-    /// The last event that this reflects.
+    /// The last event that this reflects. It stops short of a notice that waits for its block to return.
     #[schema(value_type = String)]
     pub cursor: Cursor,
 }

@@ -32,7 +32,7 @@ impl Listener {
     /// Oldest first.
     fn read(&mut self, trader: &mut Trader) -> Vec<Notice> {
         trader.save();
-        let news = trader.wallet.news(Some(self.cursor), usize::MAX, self.time);
+        let news = trader.wallet.news(Some(self.cursor), self.time);
         assert!(trader.wallet.resume_at(&self.cursor.to_string()).is_ok());
         self.cursor = news.cursor;
         news.notices.into_iter().rev().collect()
@@ -258,6 +258,8 @@ fn listen(moves: &[(Move, usize)]) {
     let mut copy = me.copied(&world);
     // One reads after every move, and the other only now and then.
     let mut readers = [(); 2].map(|()| (Listener::of(&me), BTreeMap::<u64, Notice>::new()));
+    // A third looks after every move, and marks nothing as seen.
+    let (seen, mut glimpsed) = (me.wallet.cursor(), BTreeMap::new());
     let (mut ordered, mut offers, mut purchases) = (Vec::new(), Vec::new(), Vec::new());
     let mut has_forked = false;
     let ending = [(Move::Sync, 0), (Move::Mine, 0), (Move::Sync, 0), (Move::Read, 0)];
@@ -324,9 +326,11 @@ fn listen(moves: &[(Move, usize)]) {
                 heard.insert(notice.item.id, notice);
             }
         }
+        let unseen = me.wallet.unseen_news(Some(seen), usize::MAX, NOW).notices;
+        glimpsed.extend(unseen.into_iter().map(|notice| (notice.item.id, notice)));
     }
     for item in me.items().iter().filter(|item| item.id > earlier as u64) {
-        for (_, heard) in &readers {
+        for heard in readers.iter().map(|(_, heard)| heard).chain([&glimpsed]) {
             let last = heard.get(&item.id);
             let text = last.map(|notice| &notice.text);
             assert!(is_true(item, ordered.contains(&item.id), last), "{text:?} of {item:?}");
@@ -355,4 +359,76 @@ fn a_deposit_that_is_mined_again_past_the_horizon_is_told_as_undone_in_between()
     let told = [(Pay, 0), (Deposit, 1), (Mine, 30), (Follow, 0), (Read, 0), (Fork, 0)];
     let held = [(StepBack, 0), (Mine, 1), (Cancel, 0), (StepBack, 0), (Mine, 0), (Read, 0)];
     listen(&[told, held].concat());
+}
+
+/// What a phone, a notification or `news --keep` tells, none of which moves the owner's place.
+fn glance(trader: &mut Trader, seen: Cursor, limit: usize) -> Vec<(u64, Happening)> {
+    trader.save();
+    let notices = trader.wallet.unseen_news(Some(seen), limit, NOW).notices;
+    notices.iter().map(|notice| (notice.item.id, notice.what)).collect()
+}
+
+#[test]
+fn a_reader_who_marks_nothing_hears_that_a_deposit_is_undone_and_is_back() {
+    let (mut world, mut shop, _) = market();
+    let seen = shop.wallet.cursor();
+    deposit(&mut world, &mut shop, 9_000);
+    let item = shop.items().remove(0);
+    assert_eq!(glance(&mut shop, seen, 9), [(item.id, Received)]);
+    let (seen_mined, paid) = (shop.wallet.cursor(), signed(&world, &item));
+    fork(&mut world, &mut shop, 1, Vec::new());
+    assert_eq!([seen, seen_mined].map(|it| glance(&mut shop, it, 9)), [[(item.id, Undone)]; 2]);
+    world.mine_only(vec![paid]);
+    shop.sync(&mut world);
+    assert_eq!(glance(&mut shop, seen, 9), [(item.id, Received)]);
+    assert_eq!(glance(&mut shop, seen_mined, 9), [(item.id, Mined)]);
+}
+
+#[test]
+fn a_reader_who_marks_nothing_hears_that_a_failed_payment_is_mined_after_all() {
+    let (mut world, mut payer, _) = market();
+    let rival = payer.copied(&world).place(&mut world, send(&stranger(1).0, 1_000));
+    let rival = signed(&world, &rival);
+    world.base.forget_pending();
+    let payment = payer.place(&mut world, send(&stranger(2).0, 2_000));
+    let seen = payer.wallet.cursor();
+    world.mine_only(vec![rival]);
+    payer.sync(&mut world);
+    assert!(glance(&mut payer, seen, 9).contains(&(payment.id, Failed)));
+    let paid = signed(&world, &payment);
+    fork(&mut world, &mut payer, 1, vec![paid]);
+    assert!(glance(&mut payer, seen, 9).contains(&(payment.id, Mined)));
+}
+
+#[test]
+fn newer_deposits_crowd_no_warning_out_of_the_news() {
+    let (mut world, mut owner, _) = market();
+    let seen = owner.wallet.cursor();
+    owner.copied(&world).place(&mut world, send(&stranger(1).0, 1_000));
+    wait(&mut world, &mut owner, 1);
+    wait(&mut world, &mut owner, 8);
+    (0..4).for_each(|_| _ = deposit(&mut world, &mut owner, 9_000));
+    let told = Vec::from_iter(glance(&mut owner, seen, 2).into_iter().map(|(_, what)| what));
+    assert_eq!(told, [Received, Received, Spent]);
+    assert!(owner.wallet.unseen_news(Some(seen), 2, NOW).more);
+}
+
+#[test]
+fn a_deposit_that_nobody_has_heard_of_is_not_told_while_the_node_has_stepped_back_from_its_block() {
+    for returns in [true, false] {
+        let (mut world, mut shop, _) = market();
+        let (mut hook, seen) = (Listener::of(&shop), shop.wallet.cursor());
+        deposit(&mut world, &mut shop, 9_000);
+        let id = shop.items()[0].id;
+        shop.wallet.follow(&world.shown_at(world.height() - 1));
+        assert_eq!(shop.state(id), State::Reorged);
+        assert_eq!((hook.hear(&mut shop), glance(&mut shop, seen, 9)), (vec![], vec![]));
+        let marked = shop.wallet.unseen_news(Some(seen), 9, NOW).cursor;
+        match returns {
+            true => shop.sync(&mut world),
+            false => fork(&mut world, &mut shop, 1, Vec::new()),
+        }
+        assert_eq!(hook.hear(&mut shop), Vec::from_iter(returns.then_some((id, Received))));
+        assert_eq!(glance(&mut shop, marked, 9), [(id, if returns { Received } else { Undone })]);
+    }
 }

@@ -1,6 +1,7 @@
 //! Picks from the events what an owner wants to be told, and puts it in words.
 //!
-//! An item has a notice if its [phase](Phase) differs from the one at the reader's place.
+//! An item has a notice if its [phase](Phase) differs from the one at the reader's place. The owner's
+//! news is also shown without moving that place, so its readers may have heard of any phase since.
 
 use std::collections::BTreeMap;
 
@@ -30,15 +31,57 @@ enum Story {
         had_failed: bool,
     },
     Stuck,
-    Failed,
+    Failed {
+        was_open: bool,
+    },
     RanOut,
     /// The reader may have heard of a setback, and the item has since ended in this phase.
     Settled(Phase),
 }
 
+/// An item's events since a reader's place.
+#[derive(Clone, Copy)]
+struct Passage {
+    /// All of them as one.
+    turn: Turn,
+    /// The last phase that it has left in them, other than its present one.
+    left: Option<Phase>,
+    /// How many of the kept events come before the first.
+    start: usize,
+}
+
 impl Wallet {
-    /// The newest `limit` notices since an event. `time` is in Unix seconds.
-    pub fn news(&self, after: Option<Cursor>, limit: usize, time: u64) -> News {
+    /// Every notice since an event, for a reader whose place moves whenever it is told. `time` is in Unix seconds.
+    pub fn news(&self, after: Option<Cursor>, time: u64) -> News {
+        let news = self.report_news(after, usize::MAX, time, |id, it| self.story(id, it.turn));
+        match after.filter(|_| news.cursor != self.cursor()) {
+            // The others wait behind a notice that is held back, or they would come twice.
+            Some(cursor) => News { notices: Vec::new(), cursor, ..news },
+            None => news,
+        }
+    }
+
+    /// The newest `limit` notices since the event that the owner has marked as seen, and as many older
+    /// warnings, which the next mark would clear unread.
+    pub fn unseen_news(&self, seen: Option<Cursor>, limit: usize, time: u64) -> News {
+        self.report_news(seen, limit, time, |id, Passage { turn, left, .. }| {
+            match left.and_then(|before| self.story(id, Turn { before, ..turn })) {
+                // It must not read as a second deposit to one who never heard of its undoing.
+                Some(Story::Arrived) if turn.before == Phase::Mined => {
+                    Some(Story::Settled(Phase::Mined))
+                }
+                story => story.or_else(|| self.story(id, turn)),
+            }
+        })
+    }
+
+    fn report_news(
+        &self,
+        after: Option<Cursor>,
+        limit: usize,
+        time: u64,
+        story: impl Fn(u64, Passage) -> Option<Story>,
+    ) -> News {
         let log = &self.activities.events;
         let read = after.and_then(|it| log.check_cursor(it).and(log.count_to(it.number)).ok());
         let is_recent = |story, item: &Activity| {
@@ -52,38 +95,70 @@ impl Wallet {
             };
             item.traded_at.unwrap_or(item.time) >= end.saturating_sub(RECENT_SECONDS)
         };
-        let stories = self.turns(read).filter_map(|(id, turn)| self.story(id, turn));
-        let mut stories = stories.filter(|(story, item)| is_recent(*story, item));
-        let expired = (after.is_some() && read.is_none()).then(|| EXPIRED.into());
-        News {
-            notices: stories
-                .by_ref()
-                .take(limit)
-                .map(|(story, item)| notice(story, item))
-                .collect(),
-            more: stories.next().is_some(),
-            incomplete: self.reader().incomplete().map(|(_, why)| why).or(expired),
-            cursor: self.cursor(),
+        let (mut notices, mut more, mut told_to) = (Vec::new(), false, log.kept.len());
+        // An item can cost much to read, so what the records can rule out is ruled out first.
+        for (id, passage) in self.passages(read) {
+            let Some(story) = story(id, passage) else { continue };
+            let has_room = notices.len() < limit.saturating_mul(2);
+            if more && !(has_room && self.may_warn(id, story)) {
+                continue;
+            }
+            let told = self.with_item(id, story).filter(|(story, item)| is_recent(*story, item));
+            match told.map(|(story, item)| notice(story, item)) {
+                // No phase changes if its block returns, so the reader's place must stay before it.
+                Some(it) if self.is_set_aside(&it.item) => told_to = told_to.min(passage.start),
+                Some(it) if notices.len() < limit || has_room && is_warning(it.what) => {
+                    notices.push(it)
+                }
+                left_out => more |= left_out.is_some(),
+            }
         }
+        let expired = (after.is_some() && read.is_none()).then(|| EXPIRED.into());
+        let incomplete = self.reader().incomplete().map(|(_, why)| why).or(expired);
+        News { notices, more, incomplete, cursor: log.cursor_after(told_to) }
     }
 
-    /// For each item, all its events after the first `read` that are kept, as one turn. The latest come first.
-    fn turns(&self, read: Option<usize>) -> impl Iterator<Item = (u64, Turn)> {
-        let mut turns = BTreeMap::<u64, (usize, Turn)>::new();
+    /// For each item, its events after the first `read` that are kept. The latest come first.
+    fn passages(&self, read: Option<usize>) -> impl Iterator<Item = (u64, Passage)> {
+        let mut passages = BTreeMap::<u64, (usize, Passage)>::new();
         let events = self.activities.events.kept.iter().enumerate().skip(read.unwrap_or(0));
         for (at, (change, _, turn)) in events {
             let Change::Activity { id, .. } = *change else { continue };
             // A reader with no place has heard nothing.
-            let (last, all) =
-                turns.entry(id).or_insert((at, read.map_or(Turn::default(), |_| *turn)));
-            (*last, all.is_stuck) = (at, all.is_stuck || turn.is_stuck);
+            let first =
+                Passage { turn: read.map_or(Turn::default(), |_| *turn), left: None, start: at };
+            let (last, all) = passages.entry(id).or_insert((at, first));
+            (*last, all.turn.is_stuck) = (at, all.turn.is_stuck || turn.is_stuck);
+            if self.activities.is(id, |it| it.course.phase != turn.before) {
+                all.left = Some(turn.before);
+            }
         }
-        let mut turns = Vec::from_iter(turns);
-        turns.sort_by_key(|(_, (last, _))| *last);
-        turns.into_iter().rev().map(|(id, (_, turn))| (id, turn))
+        let mut passages = Vec::from_iter(passages);
+        passages.sort_by_key(|(_, (last, _))| *last);
+        passages.into_iter().rev().map(|(id, (_, passage))| (id, passage))
     }
 
-    fn story(&self, id: u64, Turn { before, is_stuck }: Turn) -> Option<(Story, Activity)> {
+    /// Whether an item's phase is mined only because no other block has taken the place of its own yet.
+    fn is_set_aside(&self, item: &Activity) -> bool {
+        let phase = self.activities.get(item.id).map(|it| it.course.phase);
+        !self.graph.set_aside.is_empty()
+            && matches!(phase, Ok(Phase::Mined | Phase::Unnamed))
+            && !matches!(item.state, State::Confirmed | State::Final)
+    }
+
+    /// False if the records show that the notice would be no [warning](is_warning).
+    fn may_warn(&self, id: u64, story: Story) -> bool {
+        match story {
+            Story::Arrived => self.activities.is(id, |it| {
+                let spends_own = |txid| self.facts().spends_own(&self.graph.txs[txid]);
+                it.kind.is_none() && it.txs.iter().any(|(txid, _)| spends_own(txid))
+            }),
+            Story::Unnamed | Story::Settled(_) | Story::RanOut => false,
+            _ => true,
+        }
+    }
+
+    fn story(&self, id: u64, Turn { before, is_stuck }: Turn) -> Option<Story> {
         use Phase::*;
         let saved = self.activities.get(id).ok()?;
         // A limit order's parts speak for it, as a parent does for the child that raises its fee.
@@ -97,8 +172,7 @@ impl Wallet {
         let is_ordered = saved.is_restock || saved.kind.is_some() && !is_fill;
         let is_stuck = (is_stuck || before == Open)
             && self.activities.stuck.as_ref().is_some_and(|it| it.contains_key(&id));
-        // An item can cost much to read, so what the records can rule out is ruled out first.
-        let story = match (before, saved.course.phase) {
+        Some(match (before, saved.course.phase) {
             (Unnamed | Mined, Troubled | Cancelled) if self.reader().has_lost_block(saved) => {
                 Story::Undone
             }
@@ -112,16 +186,20 @@ impl Wallet {
             (_, Mined) => Story::Arrived,
             // A limit order and a quote make up for their own failures.
             (Open, Failed) if is_part || saved.is_restock => return None,
-            (_, Failed) => Story::Failed,
+            (_, Failed) => Story::Failed { was_open: before == Open },
             (_, Cancelled) if self.reader().has_run_out(saved) => Story::RanOut,
             (_, Cancelled) => (before == Troubled).then_some(Story::Settled(Cancelled))?,
-        };
-        let item = self.activity(id).ok()?;
+        })
+    }
+
+    /// None if the item shows that there is nothing to tell after all.
+    fn with_item(&self, id: u64, story: Story) -> Option<(Story, Activity)> {
+        let (saved, item) = (self.activities.get(id).ok()?, self.activity(id).ok()?);
         match story {
             // The event that names it is yet to come.
             Story::Unnamed if item.kind != Kind::Unknown => None,
-            Story::Failed if item.payee_paid_by.is_some() => {
-                (before != Open).then_some((Story::Settled(Failed), item))
+            Story::Failed { was_open } if item.payee_paid_by.is_some() => {
+                (!was_open).then_some((Story::Settled(Phase::Failed), item))
             }
             _ if item.kind == Kind::Unknown && saved.course.is_named => {
                 Some((story, self.as_once_named(item)?))
@@ -143,6 +221,10 @@ impl Wallet {
     }
 }
 
+fn is_warning(what: Happening) -> bool {
+    matches!(what, Happening::Spent | Happening::Undone | Happening::Failed | Happening::Stuck)
+}
+
 fn notice(story: Story, item: Activity) -> Notice {
     let what = match (story, item.kind) {
         (Story::Arrived, Kind::Receive) => Happening::Received,
@@ -152,7 +234,7 @@ fn notice(story: Story, item: Activity) -> Notice {
         (Story::Unnamed | Story::Settled(_), _) => Happening::Mined,
         (Story::Undone | Story::Revived { .. }, _) => Happening::Undone,
         (Story::Stuck, _) => Happening::Stuck,
-        (Story::Failed, _) => Happening::Failed,
+        (Story::Failed { .. }, _) => Happening::Failed,
         (Story::RanOut, _) => Happening::RanOut,
     };
     Notice { what, text: text(story, &item), item }
@@ -220,7 +302,9 @@ fn text(story: Story, item: &Activity) -> String {
             let ended = if had_failed { "failed" } else { "cancelled" };
             format!("After a reorganisation, the {ended} {subject} may yet be mined{and_stuck}")
         }
-        Story::Failed => format!("The {subject} has failed, as another transaction came first"),
+        Story::Failed { .. } => {
+            format!("The {subject} has failed, as another transaction came first")
+        }
         Story::Stuck => {
             let part = if item.state == State::Cancelling { "cancellation of the " } else { "" };
             format!("The {part}{subject} is stuck{remedy}")
