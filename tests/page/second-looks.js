@@ -84,6 +84,25 @@ export function secondLooks(world, browser) {
     await tab.close();
   });
 
+  it("shows no link for an amount that was corrected while the node made it", async () => {
+    const tab = await Tab.open(await browser, node.link);
+    await tab.order("Receive");
+    await tab.toggle("Ask for a payment");
+    const amount = tab.box("Amount to ask for (optional)");
+    let calls = 0;
+    // The first call only tries the link.
+    await tab.page.route("**/v1/wallet/link", async (route) => {
+      if (++calls === 2) await amount.fill("400");
+      await route.continue();
+    });
+    await amount.fill("40");
+    await tab.press("Make a link");
+    await eventually(async () => (await amount.inputValue()) === "400");
+    await tab.press("Make a link");
+    await tab.sees(/amount=400$/);
+    await tab.close();
+  });
+
   it("suggests no index to a restored wallet, since an open invoice may have it", async () => {
     const restored = await world.join();
     const words = "legal winner thank year wave sausage worth useful legal winner thank yellow";

@@ -13,6 +13,8 @@ const task = new Task();
  * @type {Map<string, PaymentLink & { index: number, values: Record<string, string> }>}
  */
 const byWallet = new Map();
+/** Rises with each change of the form, which outdates a link that is still being made. */
+let edits = 0;
 
 /** @param {string} text */
 export function isLink(text) {
@@ -43,6 +45,7 @@ export function claims({ label, message }) {
 export function requestForm(wallet) {
   const make = async (/** @type {Record<string, string>} */ values) => {
     if (byWallet.has(wallet)) return;
+    const editsBefore = edits;
     const only = /** @type {Asset} */ (values.asset);
     const amount = values.asked.trim() ? await readAmount(values.asked, only) : undefined;
     if (amount === "0") throw new Error("The amount must be above zero.");
@@ -54,12 +57,15 @@ export function requestForm(wallet) {
       });
     // A link that the node refuses must not use up an address, so it is tried on the usual one, if there is one.
     await post("/v1/wallet/receive", {}).then(linkTo, () => {});
+    if (edits !== editsBefore) return;
     const fresh = await post("/v1/wallet/receive", { fresh: true, only, label: values.payer });
-    byWallet.set(wallet, { ...(await linkTo(fresh)), index: fresh[`${only}_index`], values });
+    const link = { ...(await linkTo(fresh)), index: fresh[`${only}_index`], values };
+    if (edits === editsBefore) byWallet.set(wallet, link);
   };
   const made = byWallet.get(wallet);
   // A link stands only beside the values that it was made from. While it does, the form makes no other.
   const forget = (/** @type {{ target: HTMLInputElement }} */ { target }) => {
+    edits++;
     if (!byWallet.delete(wallet)) return;
     // A value that is set outlasts the attribute from which it came.
     for (const control of target.form?.elements ?? []) {
