@@ -40,7 +40,9 @@ pub use limits::{Limits, PIECE_BYTES, RELEASE_DEPTH_BLOCKS};
 pub use log::BundleLog;
 pub use lookahead::Lookahead;
 pub use proof_notes::ProofNotes;
-pub use release::{Ancestry, Download, Piece, Pin, Quarantine, Release, Stage, Undo, UndoStep};
+pub use release::{
+    Ancestry, Download, Piece, Pin, Quarantine, REFUTED_PREFIX, Release, Stage, Undo, UndoStep,
+};
 pub use run_log::{LoggedRun, RunLog};
 pub use scratch::Scratch;
 pub use store::{Options, Store};

@@ -28,6 +28,8 @@ pub struct Resumed {
     pub release: Option<Arc<Layer>>,
     /// Whether the chain passes through that release's block.
     pub on_release: bool,
+    /// Whether a replay from the genesis has contradicted the pinned release, now or earlier.
+    pub is_release_false: bool,
 }
 
 /// Picks the snapshot with the most work among those whose block is `acceptable`, and removes the
@@ -46,6 +48,7 @@ pub fn resume(
         layer.file_name().is_some_and(is_release_file)
             && notes.iter().any(|note| note.covers(layer))
     };
+    let noted = files.pin.map(|pin| Refutation::is_noted(&*files.disk, pin)).transpose()?;
     loop {
         let release = tables
             .iter()
@@ -53,9 +56,13 @@ pub fn resume(
             .cloned();
         let mut usable: Vec<_> = tables.iter().filter(|it| !is_abandoned(it)).cloned().collect();
         let mut stacks = snapshots(genesis, &usable);
-        let refutation = release.as_ref().and_then(|it| Refutation::find(it, &stacks));
+        let refutation = files.pin.and_then(|pin| match noted {
+            Some(true) => Some(Refutation::of_release(pin, &stacks)),
+            _ => {
+                Refutation::find(pin, release.as_ref()?, &stacks).inspect(|it| it.carry_out(files))
+            }
+        });
         if let Some(refutation) = &refutation {
-            refutation.carry_out(files);
             usable.retain(|layer| !refutation.covers(layer));
             stacks = snapshots(genesis, &usable);
         }
@@ -94,7 +101,14 @@ pub fn resume(
         for note in notes.iter().filter(|note| Some(note.through) < pinned_height) {
             note.withdraw(&*files.disk);
         }
-        return Ok(Resumed { layers: layers.clone(), chain, release, on_release });
+        let is_release_false = refutation.is_some_and(|it| it.false_release.is_some());
+        return Ok(Resumed {
+            layers: layers.clone(),
+            chain,
+            release,
+            on_release,
+            is_release_false,
+        });
     }
 }
 

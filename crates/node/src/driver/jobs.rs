@@ -83,6 +83,9 @@ impl Ledger {
         }
         let log = BundleLog::open(disk.clone(), config.history.bytes)?;
         archive::go_back_for_missing_blocks(config, &mut store, &log)?;
+        if store.is_release_false() {
+            handle.0.release_standing.send_replace(release::Standing::Refuted);
+        }
         handle.0.release.send_replace(store.release());
         let resumed =
             Resumed { block: store.view().block().into(), ledger_hash: store.ledger_hash() };

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use ancestry::Ancestry;
 pub use download::{Download, Piece};
 pub use quarantine::Quarantine;
-pub use refutation::Refutation;
+pub use refutation::{REFUTED_PREFIX, Refutation};
 pub use undo::{Stage, Undo, UndoStep, sweep_steps};
 
 use crate::disk::{Disk, Folder, discard, publish};

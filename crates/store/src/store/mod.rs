@@ -74,6 +74,7 @@ pub struct Store {
     release: Option<Arc<Layer>>,
     /// Whether the applied chain passes through the release's block.
     on_release: bool,
+    is_release_false: bool,
     /// The views of the last blocks, oldest first. The last is the tip.
     recent: VecDeque<LedgerView>,
     /// How many of the tip's layers survive a crash.
@@ -109,6 +110,7 @@ impl Store {
             genesis,
             release: None,
             on_release: false,
+            is_release_false: false,
             recent: VecDeque::new(),
             durable: 0,
             overlay: Overlay::default(),
@@ -188,6 +190,11 @@ impl Store {
     /// The pinned release snapshot, unless it is missing or was found damaged.
     pub fn release(&self) -> Option<Release> {
         self.release.clone().map(Release::new)
+    }
+
+    /// Whether a replay from the genesis in this folder has contradicted the pinned release.
+    pub fn is_release_false(&self) -> bool {
+        self.is_release_false
     }
 
     /// The blocks that the store could resume from after a crash, oldest first.
@@ -309,9 +316,10 @@ impl Store {
         // A snapshot of the old branch that came after the sweep could win the next start, or remove
         // the new branch's tables as its rivals.
         self.running.take().inspect(|snapshot| snapshot.cancel());
-        let Resumed { layers, chain, release, on_release } =
+        let Resumed { layers, chain, release, on_release, is_release_false } =
             resume(&self.files, &self.params, &self.limits, &self.genesis, condemned, acceptable)?;
         (self.release, self.on_release) = (release, on_release);
+        self.is_release_false = is_release_false;
         self.durable = layers.len();
         self.recent = [LedgerView::new(chain, self.supply, layers)].into();
         self.overlay = Overlay::default();

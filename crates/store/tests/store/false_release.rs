@@ -90,6 +90,17 @@ fn a_ledger_that_was_replayed_from_the_genesis_outranks_a_false_release() {
 }
 
 #[test]
+fn a_refuted_release_does_not_take_the_place_of_the_ledger_that_refuted_it() {
+    let ((mut world, main), disk) = (world(), MemoryDisk::new());
+    drop(world.synced(&disk, &main));
+    ship_false(&mut world, &main, Flaw::InHash, &disk);
+    drop(world.open(&disk));
+    let tables = names(&disk).into_iter().filter(|name| name.ends_with(".table"));
+    tables.for_each(|name| disk.remove(&name).unwrap());
+    assert_eq!(world.open(&disk).chain(), &world.genesis());
+}
+
+#[test]
 fn a_release_does_not_replace_the_nodes_own_snapshot_at_its_block() {
     // At first that snapshot is a stack of tables, and later a whole ledger.
     for own in [10, 15, 20] {

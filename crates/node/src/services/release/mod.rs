@@ -57,11 +57,18 @@ pub fn attach(setup: &mut Setup, transport: Arc<dyn Transport>) -> Result<Releas
     setup.spawn(async move {
         signatures::complete(&handle, disk.clone(), trust).await;
         if let Standing::Signed(release, _) = handle.release_standing() {
-            tokio::join!(
-                undo::keep_ready(handle.clone(), disk.clone()),
-                fetch::keep_whole(handle.clone(), disk.clone(), release),
-                verify::run(handle, disk, transport, Pin(release.hash)),
-            );
+            let mut standing = handle.0.release_standing.subscribe();
+            let tend = async {
+                tokio::join!(
+                    undo::keep_ready(handle.clone(), disk.clone()),
+                    fetch::keep_whole(handle.clone(), disk.clone(), release),
+                    verify::run(handle, disk, transport, Pin(release.hash)),
+                )
+            };
+            tokio::select! {
+                _ = tend => {}
+                _ = standing.wait_for(|it| it.pin().is_none()) => {}
+            }
         }
     });
     Ok(releases)

@@ -13,6 +13,8 @@ pub enum Standing {
     /// With the names of the providers whose signatures are missing.
     Unsigned(Vec<String>),
     Revoked,
+    /// This node's own replay from the genesis has given another ledger.
+    Refuted,
 }
 
 impl Standing {
@@ -24,6 +26,7 @@ impl Standing {
                 Standing::Signed(release, network.index_pin())
             }
             Some(release) if trust.is_revoked(Pin(release.hash)) => Standing::Revoked,
+            Some(release) if trust.is_contradicted(Pin(release.hash)) => Standing::Refuted,
             Some(_) => {
                 Standing::Unsigned(network.yet_to_sign().iter().map(|it| it.name.clone()).collect())
             }
@@ -43,7 +46,7 @@ impl Standing {
             Standing::Unpinned => "none",
             Standing::Signed(..) => "signed",
             Standing::Unsigned(_) => "unsigned",
-            Standing::Revoked => "revoked",
+            Standing::Revoked | Standing::Refuted => "revoked",
         }
     }
 
@@ -52,6 +55,7 @@ impl Standing {
             Standing::Unpinned | Standing::Signed(..) => return None,
             Standing::Unsigned(names) => format!("has not been signed by {}", names.join(", ")),
             Standing::Revoked => "has been revoked".to_owned(),
+            Standing::Refuted => "is false by this node's own replay from the genesis".to_owned(),
         };
         Some(format!(
             "the release snapshot {fault}, so this node does not use it and may have to replay the whole history; get a newer network file from the token's maintainer"

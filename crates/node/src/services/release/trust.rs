@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kestrel_network::Network;
-use kestrel_store::{Ancestry, Disk, Options, Pin, Quarantine, replace_file};
+use kestrel_store::{Ancestry, Disk, Options, Pin, Quarantine, REFUTED_PREFIX, replace_file};
 use kestrel_wallet::Releases;
 
 use super::verdict::{self, Verdict};
@@ -28,6 +28,9 @@ pub struct Trust {
     revoked: BTreeSet<Pin>,
     /// The pins that a replay in this folder has found false, or may have.
     refuted: BTreeSet<Pin>,
+    /// Those of them that the node's own ledger has contradicted. The node goes on without such a release, since it
+    /// has never shown figures from it.
+    contradicted: BTreeSet<Pin>,
     /// Notes from versions that judged a release by a vote. They show that the folder has had one.
     vote_notes: Vec<String>,
     pins_release: bool,
@@ -46,7 +49,8 @@ impl Trust {
                 .filter_map(|(pin, rest)| rest.is_empty().then_some(pin))
                 .collect(),
             revoked: named(REVOKED_PREFIX).map(|(pin, _)| pin).collect(),
-            refuted: BTreeSet::new(),
+            refuted: named(REFUTED_PREFIX).map(|(pin, _)| pin).collect(),
+            contradicted: named(REFUTED_PREFIX).map(|(pin, _)| pin).collect(),
             vote_notes: Vec::new(),
             pins_release: false,
         };
@@ -77,7 +81,7 @@ impl Trust {
 
     /// The pinned release, if it may be used.
     pub fn pin(&self) -> Option<Pin> {
-        self.options.pin.filter(|pin| !self.is_revoked(*pin))
+        self.options.pin.filter(|pin| !self.is_revoked(*pin) && !self.is_contradicted(*pin))
     }
 
     /// The pinned release, if it lacks only signatures.
@@ -112,6 +116,10 @@ impl Trust {
 
     pub(super) fn is_revoked(&self, pin: Pin) -> bool {
         self.revoked.contains(&pin)
+    }
+
+    pub(super) fn is_contradicted(&self, pin: Pin) -> bool {
+        self.contradicted.contains(&pin)
     }
 
     fn allows(&self, pin: Pin) -> bool {

@@ -151,6 +151,22 @@ fn an_older_network_file_does_not_bring_back_a_revoked_release() {
 }
 
 #[test]
+fn a_release_that_a_nodes_own_replay_has_refuted_stays_so_when_that_ledger_is_lost() {
+    let mut bench = Bench::new(1);
+    let provider = archive(&bench);
+    let config = Config { run_proofs: false, ..bench.config("trader") };
+    expect_own_snapshot(&Node::start(config, bench.hooks()).unwrap());
+    let snapshot = pin_forged(&mut bench, Hashes::Own);
+    let first_standing = status(&trader_from(&bench, snapshot.clone())).release;
+
+    remove_files(&bench, "trader", |name| name.ends_with(".table"));
+    let node = trader_from(&bench, snapshot);
+    assert_eq!(node.handle().view().ledger.origin(), None);
+    assert!(confirmed_entries(&bench, &node) == confirmed_entries(&bench, &provider));
+    assert_eq!([first_standing, status(&node).release], ["revoked"; 2]);
+}
+
+#[test]
 fn a_provider_in_a_lite_nodes_folder_replays_the_blocks_that_came_by_proof() {
     let bench = Bench::new(1);
     let folder = Folder::open(bench.config("p0").folder).unwrap();
