@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -26,7 +26,7 @@ use crate::services::release::Standing;
 use crate::services::roster::Listing;
 use crate::traffic::TrafficMeter;
 use crate::view::Board;
-use crate::{Clock, Config, View};
+use crate::{Clock, Config, Error, View};
 
 /// A cheap, clonable way to a node. After the node stops, it confirms nothing and its calls fail.
 #[derive(Clone)]
@@ -60,6 +60,8 @@ pub(crate) struct Shared {
     /// Set once the market winds down, which can be 15 s before `stopping`.
     pub is_closing: AtomicBool,
     pub stopping: watch::Sender<bool>,
+    /// The first fault for which it was stopped.
+    fault: Mutex<Option<Error>>,
     pub metrics: Metrics,
     pub traffic: Arc<TrafficMeter>,
     requests: mpsc::Sender<Request>,
@@ -137,6 +139,7 @@ impl Handle {
             run: hex::encode(run),
             board: OnceLock::new(),
             proxy: OnceLock::new(),
+            fault: Mutex::default(),
             reader: ArcSwapOption::empty(),
             peers: watch::Sender::default(),
             relaying: AtomicBool::new(false),
@@ -464,6 +467,16 @@ impl Handle {
     /// Asks the node to stop. [`Node::wait`](crate::Node::wait) returns once it has.
     pub fn stop(&self) {
         self.0.stopping.send_replace(true);
+    }
+
+    /// Stops the node with an error, so that a service manager does not take that for a wanted end.
+    pub(crate) fn fail(&self, fault: Error) {
+        self.0.fault.lock().unwrap_or_else(PoisonError::into_inner).get_or_insert(fault);
+        self.stop();
+    }
+
+    pub(crate) fn take_fault(&self) -> Option<Error> {
+        self.0.fault.lock().unwrap_or_else(PoisonError::into_inner).take()
     }
 
     pub(crate) fn begin_closing(&self) {

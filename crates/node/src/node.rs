@@ -200,7 +200,8 @@ impl Node {
             .threads
             .drain(..)
             .map(|(name, thread)| thread.join().unwrap_or(Err(Error::Crashed(name))));
-        ends.collect::<Vec<_>>().into_iter().collect()
+        let ends = Vec::from_iter(ends);
+        self.handle.take_fault().map(Err).into_iter().chain(ends).collect()
     }
 
     /// However the thread ends, the rest of the node ends with it.

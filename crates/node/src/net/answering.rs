@@ -79,8 +79,8 @@ impl Answering {
         let (opened, opening) = std::sync::mpsc::channel();
         let (share, sharing) = std::sync::mpsc::channel();
         let (tally, tallies) = mpsc::channel(WAITING_TALLIES);
-        let vital = || Vital(handle.clone());
-        let own = vital();
+        let vital = |thread| Vital(handle.clone(), thread);
+        let own = vital("responder");
         // The socket must belong to this thread's runtime, or the other thread would have to wake this one.
         let thread = std::thread::Builder::new().name("responder".into()).spawn(move || {
             let vital = own;
@@ -108,7 +108,7 @@ impl Answering {
         for _ in 0..SIGNERS {
             let (shared, (signer, batches)) = (shared.clone(), mpsc::channel(BATCHES_PER_SIGNER));
             let builder = std::thread::Builder::new().name("signer".into());
-            let vital = vital();
+            let vital = vital("signer");
             threads.push(builder.spawn(move || {
                 let _vital = vital;
                 sign_and_send(&shared, batches)
@@ -156,12 +156,12 @@ struct Turns {
 
 /// Stops the node if its thread panics. Without the responder nothing reads the socket, and a dead signer would look
 /// the idlest and be given every reply.
-struct Vital(Handle);
+struct Vital(Handle, &'static str);
 
 impl Drop for Vital {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            self.0.stop();
+            self.0.fail(crate::Error::Crashed(self.1));
         }
     }
 }

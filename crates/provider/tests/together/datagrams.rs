@@ -99,4 +99,5 @@ fn a_provider_stops_when_a_signers_thread_dies() {
         assert!(ask(&bench, &host).is_err());
         host.handle().is_stopping().then_some(()).ok_or("it still runs".to_owned())
     });
+    assert!(matches!(host.wait(), Err(kestrel_node::Error::Crashed("signer"))));
 }

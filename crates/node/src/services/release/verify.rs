@@ -29,9 +29,10 @@ pub async fn run(handle: Handle, disk: Arc<dyn Disk>, transport: Arc<dyn Transpo
     if found == pin {
         return tracing::info!(%pin, "the release snapshot was reproduced from the genesis");
     }
-    tracing::error!("{}", Error::FalseRelease { pin, found });
+    let error = Error::FalseRelease { pin, found };
+    tracing::error!("{error}");
     // Opening the ledger fails on that verdict, so the program ends with an error.
-    if saved.is_ok() { handle.reload().await } else { handle.stop() }
+    if saved.is_ok() { handle.reload().await } else { handle.fail(error) }
 }
 
 /// The pin that the history gives. It is fetched only while the node holds the release, and the
