@@ -1,7 +1,9 @@
 //! Providers move and are replaced while nodes keep their old network file.
 
 use kestrel_basechain::{Order, Process};
-use kestrel_network::{Network, Roster, Signed, SigningKey};
+use kestrel_network::{
+    Announcement, Delegation, Keys, Network, Roster, Signed, SigningKey, Version,
+};
 use kestrel_node::api::ProvidersReply;
 use kestrel_node::{Config, Hooks, Node, folder};
 use kestrel_protocol::{Callee, Input, Machine, Message, Now, ProviderId, Service, Standing, Tap};
@@ -71,6 +73,35 @@ fn a_signed_roster_replaces_a_provider_and_an_old_one_is_refused() {
     expect_standing(&late, "p2", Standing::Current);
     bench.mine(Order::extend(1, LOAD));
     bench.expect_current(&late);
+}
+
+#[test]
+fn a_notice_by_a_replaced_release_key_keeps_no_roster_from_a_node_with_the_new_key() {
+    let bench = Bench::new(3);
+    let (provider, id) = (bench.provider(0), bench.network.id());
+    let notice = Announcement { serial: 1, version: Version::new(99, 0, 0), text: String::new() };
+    let token = folder::read_token(&provider.handle().config().folder).unwrap();
+    let request = agent().post(url(&provider, "/v1/notice"));
+    let request = request.header("authorization", format!("Bearer {token}"));
+    let reply = request.send_json(Signed::new(notice, &id, &maintainer()).unwrap());
+    assert_eq!(reply.unwrap().status(), 200);
+    let signed = |number| {
+        Signed::new(Roster::new(number, [0, 1].map(listed).into()), &id, &maintainer()).unwrap()
+    };
+    assert_eq!(publish(&provider, &signed(2)), 200);
+
+    let delegation =
+        Delegation::new(&bench.network.roster, (&maintainer()).into(), (&key(90)).into());
+    let keys = Some(Keys { roots: [91, 92, 93].map(|it| (&key(it)).into()), delegation });
+    let network = Network { keys, maintainer: None, ..bench.network.clone() }.into();
+    let node = Node::start(Config { network, ..bench.config("trader") }, bench.hooks()).unwrap();
+    let expect_roster = |number| {
+        eventually(|| (node.handle().roster().number == number).then_some(()).ok_or("old".into()))
+    };
+    expect_roster(2);
+    assert_eq!(publish(&provider, &signed(3)), 200);
+    expect_roster(3);
+    assert!(node.handle().update().is_none());
 }
 
 #[test]

@@ -204,6 +204,14 @@ impl Keeper {
         Ok(saved.inspect_err(|error| tracing::warn!(%error, "cannot save the roster")))
     }
 
+    /// A peer's network file may name another release key, as after a change of keys. Its notice of a release then
+    /// fails here, and must not take its roster with it.
+    async fn learn_from_peer(&self, mut offered: Notices) -> Result<(), Forged> {
+        let announcement = offered.announcement.take();
+        let _ = self.learn(offered).await?;
+        self.learn(Notices { announcement, ..Notices::default() }).await.map(drop)
+    }
+
     /// Signatures that come later raise the number of the node's own release.
     async fn follow_release(self: Arc<Self>) {
         let mut standing = self.handle.0.release_standing.subscribe();
@@ -269,7 +277,8 @@ impl Keeper {
                 Mail::Note { peer, .. } if ignored.contains(&peer) => {}
                 Mail::Note { peer, body, .. } => {
                     if let Some(offered) = Notices::decode(&body)
-                        && self.learn(offered).await.is_ok()
+                        && let Ok(()) | Err(Forged::Announcement) =
+                            self.learn_from_peer(offered).await
                     {
                         continue;
                     }
@@ -286,7 +295,7 @@ impl Keeper {
         let own = Bytes::copy_from_slice(self.state.lock().await.hash.as_bytes());
         let Some(answer) = self.handle.ask(other, Service::Roster, own).await else { return false };
         let Some(offered) = Notices::decode(&answer) else { return answer.is_empty() };
-        let is_sound = self.learn(offered).await.is_ok();
+        let is_sound = self.learn_from_peer(offered).await.is_ok();
         self.announce().await;
         let encoded = self.state.lock().await.encoded.clone();
         if let (Callee::Peer(peer), true) = (other, encoded != answer) {
