@@ -50,3 +50,4 @@ The target is a tenth. What is left is nearly all on the network's thread, which
 A tester once saw a flooded monitor call three honest providers unproved. Five runs of 0.7.0 with real monitors, at 900 to 3,000 roots a second, did not repeat that.
 But in two of them no monitor was seen to be the liar's member, and at 3,000 the monitors lost their connections to it. So the lead is neither reproduced nor ruled out.
 The suspected cause was real: in a test, the open requests grew with the roots, and the driver took one answer for each poll. Both are fixed.
+A monitor whose line is full [gave the same report](bugs/flooded-monitor-blames-everyone.md) in a test, and that is fixed too.

@@ -74,6 +74,8 @@ pub const SHORT_ROOT_PAUSES: RangeInclusive<Duration> =
 pub const UNREADABLE_TRIES: u32 = 45;
 /// Between later tries, and between two sweeps of an idle index.
 pub const INDEX_REST: Duration = Duration::from_secs(10);
+/// How long a monitor waits for its own full node's copy of a block before it asks providers.
+pub(crate) const OWN_BLOCK_PATIENCE: Duration = Duration::from_secs(2);
 /// How long the full node has to follow most providers' block, and each of those to hand it over.
 pub const FOREIGN_PATIENCE: Duration = Duration::from_millis(300);
 /// The most steps in one try to index their branch.

@@ -29,6 +29,11 @@ pub struct Findings {
     pub lacking: Vec<ProviderKey>,
 }
 
+/// Debts are timed by a clock that stands while the node's own line is full, or a flood would count against everyone.
+fn hosts_time(situation: &Situation) -> Duration {
+    situation.now.saturating_sub(situation.full_line_time)
+}
+
 /// A root that has yet to be opened, or to be compared with the other providers'.
 struct Case {
     root: Root,
@@ -121,9 +126,9 @@ impl Disputes {
     }
 
     pub fn review(&mut self, situation: &Situation, source: &impl Source) -> Review {
-        let (now, mut review) = (situation.now, Review::default());
+        let (now, mut review) = (hosts_time(situation), Review::default());
         self.convictions.retain(|_, last| situation.target <= *last);
-        let mut deadlines = self.take_newest(situation);
+        let (credits, mut deadlines) = (self.take_newest(situation), Vec::new());
         loop {
             self.follow(situation);
             review.needs.clear();
@@ -161,7 +166,8 @@ impl Disputes {
         let is_news =
             self.told.0 != told.0 || self.told.1 != told.1 && told.0 != Findings::default();
         review.findings = is_news.then(|| told.0.clone());
-        (self.told, review.deadline) = (told, deadlines.into_iter().min());
+        let deadlines = deadlines.into_iter().map(|due| due + (situation.now - now));
+        (self.told, review.deadline) = (told, deadlines.chain(credits).min());
         review
     }
 
@@ -208,13 +214,13 @@ impl Disputes {
             let docket = self.dockets.entry(provider.key).or_default();
             docket.lacks.take_if(|(_, height)| reach(provider) >= furthest.min(Some(*height)));
             if docket.lacks.is_none() && reach(provider) < furthest {
-                docket.lacks = furthest.map(|height| (situation.now, height));
+                docket.lacks = furthest.map(|height| (hosts_time(situation), height));
             }
             if let Some(&root) = self.newest.get(&provider.key)
                 && docket.cases.len() < OPEN_CASES
                 && docket.cases.iter().all(|case| case.root != root)
             {
-                let (began_at, bisections) = (situation.now, BTreeMap::new());
+                let (began_at, bisections) = (hosts_time(situation), BTreeMap::new());
                 docket.cases.push(Case { root, began_at, is_open: false, bisections });
             }
         }
@@ -252,7 +258,7 @@ impl Disputes {
                 case.is_open |= is_open(case.root, needs);
                 let mut earlier = std::mem::take(&mut case.bisections);
                 for &(key, newest) in rivals.iter().filter(|_| case.is_open) {
-                    let (owed, since, time) = (Vec::new(), situation.now, Duration::ZERO);
+                    let (owed, since, time) = (Vec::new(), hosts_time(situation), Duration::ZERO);
                     let new = newest.map(|rival| Bisection { rival, owed, since, earlier: time });
                     let Some(mut bisection) = earlier.remove(&key).or(new) else { continue };
                     let pair = [case.root.min(bisection.rival), case.root.max(bisection.rival)];
@@ -284,7 +290,7 @@ impl Disputes {
                             let own = names[usize::from(pair[1] == case.root)].iter().copied();
                             bisection.owe(
                                 own.filter(|it| !matches!(it, Name::Block(_))).collect(),
-                                situation.now,
+                                hosts_time(situation),
                             );
                             case.bisections.insert(key, bisection);
                         }

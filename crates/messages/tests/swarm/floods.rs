@@ -38,6 +38,20 @@ fn a_monitor_keeps_few_calls_open_for_ever_new_roots_and_finds_only_their_signer
 }
 
 #[test]
+fn a_monitor_whose_own_line_is_flooded_calls_nobody_unproved_for_that_time() {
+    let mut net = Net::new(blocks(40, 20), 4);
+    let monitor = net.add_monitor([to_provider(0)]);
+    net.nodes[monitor].full_until = 140 * SECOND;
+    sign_made_up(&mut net, 0);
+    for _ in 0..184 {
+        net.wait(SECOND);
+        assert!(net.nodes[monitor].findings.unproved.is_empty());
+    }
+    net.wait(2 * SECOND);
+    assert_eq!(net.nodes[monitor].findings.unproved, [key(LIAR)]);
+}
+
+#[test]
 fn a_monitor_takes_few_peaks_of_a_provider_that_opens_ever_new_roots() {
     let mut net = Net::new(blocks(300, 1), 4);
     let monitor = net.add_monitor([]);

@@ -1,6 +1,8 @@
 //! A monitor's own index. Its root tells wallets that the blocks which some provider lacks hide nothing.
 
-use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, TryRecvError, channel};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use kestrel_chain::BlockId;
 use kestrel_index::Piece;
@@ -12,19 +14,58 @@ use tokio::time::sleep;
 use super::blocks::{Blocks, Trouble};
 use super::{Pieces, build, others};
 use crate::BaseNode;
+use crate::limits::OWN_BLOCK_PATIENCE;
 
 type Errand = (BlockId, oneshot::Sender<Piece>);
+
+type LateCall = (BlockId, Receiver<Option<Piece>>);
+
+/// A source that is not waited for once it is late. Wallets need the monitor's root at each block, and a full node
+/// that hangs would hold every one for a call's whole time-out.
+#[derive(Clone)]
+pub(super) struct Unawaited<B> {
+    source: B,
+    patience: Duration,
+    /// The source is asked nothing more until this call has ended. Its answer still counts.
+    late: Arc<Mutex<Option<LateCall>>>,
+}
+
+impl<B: Blocks + Clone + Send + 'static> Unawaited<B> {
+    pub fn new(source: B, patience: Duration) -> Self {
+        Self { source, patience, late: Arc::default() }
+    }
+
+    pub fn piece(&self, block: BlockId) -> Option<Piece> {
+        let mut late = self.late.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((asked, answer)) = &*late {
+            let piece = match answer.try_recv() {
+                Err(TryRecvError::Empty) => return None,
+                piece => piece.ok().flatten().filter(|_| *asked == block),
+            };
+            *late = None;
+            if piece.is_some() {
+                return piece;
+            }
+        }
+        let (source, (reply, answer)) = (self.source.clone(), channel());
+        let call = move || _ = reply.send(source.piece(block).ok());
+        std::thread::Builder::new().name("full node".into()).spawn(call).ok()?;
+        let piece = answer.recv_timeout(self.patience);
+        *late = matches!(piece, Err(RecvTimeoutError::Timeout)).then_some((block, answer));
+        piece.ok()?
+    }
+}
 
 /// A block proves itself against its hash, so providers may give what no full node of the monitor's does.
 #[derive(Clone)]
 struct AnySource {
-    base: Option<BaseNode>,
+    base: Option<Unawaited<BaseNode>>,
     errands: mpsc::UnboundedSender<Errand>,
 }
 
 impl Blocks for AnySource {
     fn piece(&self, block: BlockId) -> Result<Piece, Trouble> {
-        if let Some(Ok(piece)) = self.base.as_ref().map(|base| base.piece(block)) {
+        if let Some(piece) = self.base.as_ref().and_then(|base| base.piece(block)) {
             return Ok(piece);
         }
         let (reply, piece) = oneshot::channel();
@@ -43,6 +84,7 @@ pub fn attach_monitors_index(setup: &mut Setup, base: Option<BaseNode>) {
         }
     });
     let (targets, tips) = watch::channel(None);
+    let base = base.map(|base| Unawaited::new(base, OWN_BLOCK_PATIENCE));
     let (pieces, _) = build(setup, AnySource { base, errands }, tips);
     setup.spawn(announce(setup.handle(), pieces, targets));
 }

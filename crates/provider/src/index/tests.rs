@@ -582,3 +582,15 @@ fn no_mix_of_faults_gets_a_false_root_signed_or_keeps_the_index_from_becoming_wh
         provider.expect_only_true_roots();
     }
 }
+
+#[test]
+fn a_monitor_waits_for_no_block_of_a_hung_full_node_and_still_takes_its_late_answer() {
+    let node = FullNode::at(20);
+    let blocks = Vec::from_iter((1..=20).map(|height| node.block(height)));
+    let source = super::monitor::Unawaited::new(node.clone(), Duration::from_millis(1));
+    let hang = node.chains();
+    assert!(blocks.iter().all(|block| source.piece(*block).is_none()));
+    drop(hang);
+    let piece = std::iter::repeat_with(|| source.piece(blocks[0])).flatten().next().unwrap();
+    assert_eq!((piece.id().last_block(), node.take_reads()), (blocks[0], 1));
+}
