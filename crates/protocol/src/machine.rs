@@ -339,6 +339,7 @@ impl Machine {
         let firm = self.inquiry.root.into_iter().chain(self.monitors_roots.unanimous);
         frontier.monitors_root = firm.max_by_key(|root| crate::monitor::rank(*root, &self.target));
         frontier.relayed_root = self.monitors_roots.agreed;
+        frontier.unanimous_root = self.monitors_roots.unanimous;
         frontier
     }
 

@@ -31,6 +31,9 @@ pub struct Situation {
     /// longer waited for: those that have lapsed, are stuck, or have pruned the blocks. Most of the roster must
     /// have signed it too.
     pub relayed_root: Option<Root>,
+    /// One that every monitor has signed. With most of the roster, it stands in over any long gap that has held the
+    /// figures for a few seconds.
+    pub unanimous_root: Option<Root>,
 }
 
 impl Situation {

@@ -131,6 +131,7 @@ fn search(from: u32, mut answer: impl FnMut(&Query) -> Option<Answer>) -> Wallet
             pin: None,
             monitors_root: None,
             relayed_root: None,
+            unanimous_root: None,
             now,
             attended_at: now,
             online_since: Duration::ZERO,

@@ -37,6 +37,8 @@ pub struct Frontier {
     pub full_line_time: Duration,
     /// The same, but the third's word may have been left to relays.
     pub relayed_root: Option<Root>,
+    /// Every monitor has signed it.
+    pub unanimous_root: Option<Root>,
 }
 
 /// What one provider has told wallets.
@@ -112,6 +114,7 @@ impl Annexes {
             monitors_root: None,
             full_line_time: Duration::ZERO,
             relayed_root: None,
+            unanimous_root: None,
             expects_relay: peers
                 .chosen()
                 .any(|(_, it)| matches!(it.dialled, Some(Target::Relay(_))) && !it.is_greeted()),

@@ -59,6 +59,7 @@ fn a_relayed_root_counts_if_two_monitors_sign_it_and_the_third_has_had_its_time(
             let (frontier, agreed) =
                 (bench.machine.frontier(), agreed.map(|it| root(&bench.blocks, it.0, it.1)));
             assert_eq!(frontier.relayed_root, agreed, "{roots:?}");
+            assert_eq!(frontier.unanimous_root, frontier.monitors_root, "{roots:?}");
             // Only this one stands in for a provider that is heard.
             assert_eq!(frontier.monitors_root, agreed.filter(|_| roots == [own; 3]), "{roots:?}");
             bench.wait(limits::LAST_MONITOR_WAIT.as_secs());

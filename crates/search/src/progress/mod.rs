@@ -73,6 +73,8 @@ pub struct Search {
     pub(crate) verified: Verified,
     /// The same under roots that stand in for no provider that is heard.
     pub(crate) relayed: Verified,
+    /// The same under roots that every monitor has signed.
+    pub(crate) unanimous: Verified,
     pub(crate) trust: Trust,
     /// With the same as the file has it.
     pub(crate) sure: Sure,
@@ -402,6 +404,7 @@ impl Search {
         self.links.forget_above(Side::Later, height);
         self.verified.forget_above(height);
         self.relayed.forget_above(height);
+        self.unanimous.forget_above(height);
         self.sure.forget_above(height);
     }
 

@@ -84,7 +84,8 @@ impl Search {
         self.sure.lacked = self.findings.skipped.keys().map(|key| (*key, last(key))).collect();
         loop {
             let vouched = self.vouched_for();
-            let verified = self.verified.beyond(vouched).max(self.relayed.beyond(vouched));
+            let verified = [&self.verified, &self.relayed, &self.unanimous];
+            let verified = verified.into_iter().filter_map(|it| it.beyond(vouched)).max();
             let height = whole::read_on(verified.unwrap_or(vouched), &self.read_whole);
             if std::mem::replace(&mut self.sure.height, height) == height {
                 return;

@@ -32,6 +32,8 @@ pub(super) enum Word {
     ForHeard,
     /// The monitors', in the place of providers that nothing waits for.
     ForLapsed,
+    /// That of all monitors, in the place of providers that may only be slow.
+    ForSlow,
 }
 
 /// How a wallet would rather search.
@@ -88,7 +90,7 @@ impl Job {
     fn vouchers(&self) -> Vec<Option<ProviderKey>> {
         match self.word {
             Word::Signers => self.signers.iter().copied().map(Some).collect(),
-            Word::ForHeard | Word::ForLapsed => vec![None],
+            Word::ForHeard | Word::ForLapsed | Word::ForSlow => vec![None],
         }
     }
 
@@ -223,6 +225,7 @@ impl Job {
             Word::Signers => {}
             Word::ForHeard => return turn.wallet.progress_mut().verified.extend(next, last),
             Word::ForLapsed => return turn.wallet.progress_mut().relayed.extend(next, last),
+            Word::ForSlow => return turn.wallet.progress_mut().unanimous.extend(next, last),
         }
         if self.signers.iter().any(|key| turn.cursor(key) + 1 < next) {
             return false;

@@ -61,11 +61,11 @@ impl Searcher {
         let mut witnesses = Witnesses::new();
         for provider in turn.providers() {
             let signer = self.signers.entry(provider.key).or_default();
-            let had_defaulted = signer.later.has_defaulted;
-            witnesses.extend(
-                signer.say(provider, turn, &mut self.alarms).map(|say| (provider.key, say)),
-            );
-            self.has_moved |= signer.later.has_defaulted != had_defaulted;
+            let before = (signer.later.has_defaulted, signer.later.is_overtaken);
+            let is_doubted = self.doubted.contains(&provider.key);
+            let say = signer.say(provider, is_doubted, turn, &mut self.alarms);
+            witnesses.extend(say.map(|say| (provider.key, say)));
+            self.has_moved |= (signer.later.has_defaulted, signer.later.is_overtaken) != before;
         }
         let overdue = keys(turn, |it| self.signers[&it.key].is_overdue(it));
         turn.wallet.progress_mut().trust.overdue = overdue.into_iter().collect();
@@ -74,7 +74,9 @@ impl Searcher {
             let allowed = turn.allowed_by(&provider.key, &witnesses);
             let holding = &mut self.signers.entry(provider.key).or_default().holding;
             let may_begin = turn.is_ready || holding.get().is_some();
-            holding.note(may_begin && turn.is_wanted && allowed < turn.tip(), turn);
+            let since = holding.note(may_begin && turn.is_wanted && allowed < turn.tip(), turn);
+            let unheard = since.filter(|_| provider.heard_at.is_none());
+            self.alarms.extend(unheard.map(|since| since + SEARCH_GRACE));
         }
         if turn.is_ready {
             self.read_gaps(&witnesses, turn);

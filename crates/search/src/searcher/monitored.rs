@@ -4,6 +4,9 @@
 //! them apart. Monitors read those once for the whole fleet. Their root stands in for a provider that has
 //! no root for a long gap, or none that opens. It also stands in for one that has lapsed, or has pruned the
 //! blocks. While they are right, that lets nothing be hidden.
+//!
+//! One that is slow or just unheard keeps its time unless every monitor has signed the root. If all of them lied, they
+//! could as well call it unproved or down, so that wait would guard against nothing.
 
 use std::ops::RangeInclusive;
 
@@ -12,6 +15,7 @@ use kestrel_index::Root;
 use super::Searcher;
 use super::job::{Job, Word};
 use super::turn::Turn;
+use crate::Situation;
 use crate::searched::Side;
 
 impl Searcher {
@@ -26,6 +30,14 @@ impl Searcher {
         if let Some(cursor) = far.map(|it| turn.cursor(&it.key)).min() {
             let next = turn.wallet.progress_mut().verified.resume(cursor + 1);
             self.verify((Side::Later, Word::ForHeard), next..=turn.goal(), lowest, turn);
+        }
+        let slow = turn.providers().filter(|it| {
+            let is_overtaken = self.signers[&it.key].later.is_overtaken;
+            is_overtaken && it.is_witness() && !turn.progress().lacks_next(&it.key)
+        });
+        if let Some(cursor) = slow.map(|it| turn.cursor(&it.key)).min() {
+            let next = turn.wallet.progress_mut().unanimous.resume(cursor + 1);
+            self.verify((Side::Later, Word::ForSlow), next..=turn.goal(), lowest, turn);
         }
         let sure = turn.progress().vouched_for();
         if sure < turn.progress().whole() {
@@ -62,8 +74,12 @@ impl Searcher {
         let signers = |root| turn.providers().filter(move |it| it.roots.contains(&root));
         // The third monitor's word reaches the swarm through providers, so a minority could keep it back.
         let is_most = |root: &Root| 2 * signers(*root).count() > turn.providers().count();
-        let relayed = turn.situation.relayed_root.filter(|_| matches!(word, Word::ForLapsed));
-        let root = relayed.filter(is_most).or(turn.situation.monitors_root);
+        let Situation { monitors_root, relayed_root, unanimous_root, .. } = *turn.situation;
+        let root = match word {
+            Word::Signers | Word::ForHeard => monitors_root,
+            Word::ForLapsed => relayed_root.filter(is_most).or(monitors_root),
+            Word::ForSlow => unanimous_root.filter(is_most),
+        };
         let Some(root) = root.filter(has_next) else { return false };
         let signers = Vec::from_iter(signers(root).map(|it| it.key));
         // Monitors open no tables, and their word adds nothing to a signer's allowance.

@@ -41,6 +41,9 @@ pub(super) struct Track {
     pub is_near: bool,
     /// It has had no root for its next blocks, or that has not opened. The monitors' root may then stand in.
     pub has_defaulted: bool,
+    /// It has held the figures over a long gap for as long as it takes to ask the monitors. A root that all of them
+    /// have signed may then stand in.
+    pub is_overtaken: bool,
     /// It runs while the figures wait for a provider that is stuck.
     pub patience: Patience,
 }
@@ -153,6 +156,7 @@ impl Signer {
     pub fn say(
         &mut self,
         provider: &Provider,
+        is_doubted: bool,
         turn: &Turn,
         alarms: &mut Vec<Duration>,
     ) -> Option<Say> {
@@ -177,6 +181,9 @@ impl Signer {
         let has_failed =
             is_excused || self.later.has_failed() || self.long_gap.total() >= SILENT_PATIENCE;
         self.later.has_defaulted = !self.later.is_near && (self.later.has_defaulted || has_failed);
+        let unheard = self.holding.get().filter(|_| provider.heard_at.is_none());
+        let is_due = is_doubted || unheard.is_some_and(|since| since + SEARCH_GRACE <= turn.now);
+        self.later.is_overtaken = !self.later.is_near && (self.later.is_overtaken || is_due);
         // A restore may begin long after a provider has got stuck, so that one's time runs from when it is needed.
         let has_blocks = last.is_some_and(|last| progress.whole() < last)
             && provider.heard_at.is_some()
@@ -184,6 +191,8 @@ impl Signer {
             && !(is_void || provider.is_replaying || is_excused || progress.lacks_next(key));
         let has_time = self.later.has_time(has_blocks, turn, alarms);
         let verified = progress.verified.beyond(cursor).filter(|_| self.later.has_defaulted);
+        let verified =
+            verified.max(progress.unanimous.beyond(cursor).filter(|_| self.later.is_overtaken));
         match provider.presence {
             _ if is_void => None,
             Presence::Present => Some(verified.map_or(Say::All, Say::Above)),

@@ -375,6 +375,7 @@ impl Line {
             pin: self.pin,
             monitors_root: relayed_root.filter(|_| self.is_unanimous).or(reported),
             relayed_root,
+            unanimous_root: relayed_root.filter(|_| self.is_unanimous),
             online_since: self.online_since,
             is_metered: self.is_metered,
             target: world.shown().block().height,

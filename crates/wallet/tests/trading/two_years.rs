@@ -194,6 +194,7 @@ fn restore(
             pin: None,
             monitors_root: None,
             relayed_root: None,
+            unanimous_root: None,
             now,
             full_line_time: Duration::ZERO,
             attended_at: now,

@@ -48,6 +48,7 @@ impl Outlook<'_> {
             pin: None,
             monitors_root: self.frontier.monitors_root,
             relayed_root: self.frontier.relayed_root,
+            unanimous_root: self.frontier.unanimous_root,
         }
     }
 

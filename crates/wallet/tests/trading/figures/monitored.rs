@@ -76,6 +76,51 @@ fn lying_monitors_hide_nothing_in_a_short_gap_or_from_a_slow_provider_whose_root
     }
 }
 
+fn unanimous(providers: [Provider; 3]) -> Line {
+    let mut line = Line::to(providers).monitored();
+    line.is_unanimous = true;
+    line
+}
+
+#[test]
+fn a_liar_that_opens_its_root_slowly_holds_no_total_beside_a_root_of_all_monitors() {
+    let (world, mut trader) = missed(false, 1_100);
+    let liar = Provider { delay: 19 * SECOND, ..Provider::hiding() };
+    let mut line = unanimous([Provider::honest(), Provider::honest(), liar]);
+    pass(&mut line, &world, &mut trader, ALL, 7);
+    for _ in 0..10 {
+        assert!(is_current(&world, &mut trader));
+        pass(&mut line, &world, &mut trader, ALL, 1);
+    }
+}
+
+#[test]
+fn a_provider_that_no_monitor_has_timed_holds_no_wake_beside_a_root_of_all_monitors() {
+    let (world, mut trader) = missed(false, 22);
+    let mut line = unanimous([Provider::honest(), Provider::honest(), failing()]);
+    pass(&mut line, &world, &mut trader, &[0, 1], 7);
+    for _ in 0..50 {
+        assert!(is_current(&world, &mut trader) && has_found_all(&world, &mut trader));
+        pass(&mut line, &world, &mut trader, &[0, 1], 1);
+    }
+    assert_eq!(line.whole_blocks(), 0);
+}
+
+#[test]
+fn all_monitors_hide_nothing_in_a_short_gap_or_beside_a_minority_or_a_prompt_provider() {
+    let delayed = |seconds| Provider { delay: seconds * SECOND / 2, ..Provider::honest() };
+    for (blocks, second, honest) in [
+        (10, Provider::hiding(), Provider::honest().signing(|_| None)),
+        (100, delayed(20), delayed(20)),
+        (100, Provider::hiding(), delayed(1)),
+    ] {
+        let (world, mut trader, mut line) = among_lying_monitors(blocks, honest);
+        (line.providers[1], line.is_unanimous, line.is_metered) = (second, true, true);
+        pass(&mut line, &world, &mut trader, ALL, 120);
+        assert!(is_current(&world, &mut trader), "{blocks}");
+    }
+}
+
 #[test]
 fn a_minority_that_withholds_the_third_monitors_root_hides_nothing() {
     let (world, mut trader, mut line) = among_lying_monitors(20, failing());
