@@ -10,6 +10,8 @@ That came to 299 lines and three saved figures, and four bugs stayed open. The l
 
 No rule can do without the owner. A node whose clock is a day fast beside honest providers has the same bytes as one whose clock is right beside providers that trail by a day.
 
+Monitors can tell the two apart, and [now correct the clock](bugs/fast-clock-waits-at-a-first-start.md) together with most of the roster. The rest of this entry is about a node without them.
+
 ## The options
 
 | Option | Result |

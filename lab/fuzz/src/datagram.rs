@@ -47,6 +47,7 @@ fn words() -> [Word; 2] {
         unproved: Default::default(),
         root: claim.root(),
         nonce: [0; 16],
+        time: 0,
         outages,
         least_work: 1,
         heaviest: block,

@@ -94,7 +94,7 @@ pub struct StatusReply {
     /// The names of the providers that are unheard or lag, and that a start or a base-coin total still waits for.
     #[serde(default)]
     pub waiting_for: Vec<String>,
-    /// How many seconds the node takes the system clock to be ahead, since its owner accepted the providers' time.
+    /// How many seconds the node takes the system clock to be ahead, by the word of its owner, or of the monitors and most of the providers.
     #[serde(default)]
     pub clock_offset_s: u64,
     #[serde(flatten)]
@@ -118,7 +118,7 @@ pub struct StatusReply {
     pub proxy: Option<String>,
     #[serde(default)]
     pub traffic: Traffic,
-    /// The release snapshot that the network file pins: `none`, `signed`, `unsigned` or `revoked`. The node uses only a signed one.
+    /// The release snapshot that the network file pins: `none`, `signed`, `unsigned` or `revoked`. The node uses only a signed one. One that its own replay has refuted counts as revoked.
     #[schema(example = "signed")]
     #[serde(default)]
     pub release: String,

@@ -2,7 +2,8 @@
 //!
 //! The age comes from the time in the block's header, which no provider can change. The providers' clocks
 //! can make a block older, since the node's own may be slow or may have stood still. They never make it
-//! younger than the node's does, since frozen providers could set theirs back. Only the owner can [correct](super::clock) a fast clock.
+//! younger than the node's does, since frozen providers could set theirs back. Only the owner, or
+//! monitors together with most of the roster, can [correct](super::clock) a fast clock.
 
 use std::time::Duration;
 

@@ -41,6 +41,7 @@ mod schedule;
 mod showing;
 pub(crate) mod side;
 pub(crate) mod table;
+mod time_inquiry;
 mod unproven;
 pub(crate) mod verdict;
 pub(crate) mod watch;
@@ -77,6 +78,7 @@ pub(crate) use self::round::LineTest;
 use self::round::Round;
 use self::schedule::Schedule;
 use self::showing::{Showing, Shown};
+use self::time_inquiry::TimeInquiry;
 use self::verdict::{Fate, Verdict};
 use crate::limits::{CLOCK_SLACK, MAX_LAG, OUT_OF_TOUCH, QUIET_INTERVALS, UNBROKEN_GAP};
 use crate::sync::replay::Replay;
@@ -157,6 +159,7 @@ pub(crate) struct CrossCheck {
     retreats: Retreats,
     contact: Contact,
     reports: Reports,
+    time_inquiry: TimeInquiry,
     mismatch: Mismatch,
     proofs: ProofGuard,
     showing: Showing,
@@ -191,6 +194,7 @@ impl CrossCheck {
             retreats: Retreats::default(),
             contact: Contact::default(),
             reports: Reports::default(),
+            time_inquiry: TimeInquiry::new(rules.monitors.len()),
             mismatch: Mismatch::default(),
             proofs: ProofGuard::new(
                 proven,
@@ -392,6 +396,7 @@ impl CrossCheck {
         asked_at: Duration,
         report: OutageReport,
     ) {
+        self.time_inquiry.on_report(now, monitor, asked_at, report.time);
         self.reports.take(now, &mut self.roster, (monitor, asked_at), report);
         self.alarm.ring();
     }
@@ -615,6 +620,7 @@ impl CrossCheck {
         self.proofs.forget_providers();
         self.showing.unconfirm();
         (self.contact, self.reports, self.mismatch) = Default::default();
+        self.time_inquiry = TimeInquiry::new(rules.monitors.len());
         (self.minority_dissents, self.events) = Default::default();
         self.alarm.ring();
     }
@@ -695,8 +701,9 @@ impl CrossCheck {
         let agreed = is_agreed.then_some(&choice.target);
         self.review_downtime(now, self.polls.proven_online_since(), agreed);
         let is_due = self.reports.ask(now, &mut self.alarm, &self.roster, is_agreed);
-        self.events.extend(is_due.then_some(CheckEvent::AskMonitors));
         let (reason, valid_until) = self.state(view, &choice, verdict.is_conflict, shown);
+        let wants_time = reason == Reason::Clock && self.review_time(view.now);
+        self.events.extend((is_due || wants_time).then_some(CheckEvent::AskMonitors));
         if reason == Reason::Current {
             let confirmed = self.proofs.on_shown(self.showing.block().height());
             self.events.extend(confirmed.map(CheckEvent::Confirmed));
@@ -707,6 +714,19 @@ impl CrossCheck {
         }
         let witness = wanted.and_then(|wanted| self.witness(view, &choice, wanted)).cloned();
         Decision { target: witness.unwrap_or(choice.target), reason, valid_until }
+    }
+
+    /// Corrects a clock that seems fast, as far as others agree. Returns whether to ask the monitors.
+    fn review_time(&mut self, now: Now) -> bool {
+        let clock = &mut self.showing.age.clock;
+        let Some(over_most) = clock.lead_over_most(now, &self.roster) else { return false };
+        let step = self.time_inquiry.step(now, &mut self.alarm);
+        if let time_inquiry::Step::Lead(lead) = step
+            && clock.borrow(now, lead.min(over_most))
+        {
+            self.alarm.ring();
+        }
+        matches!(step, time_inquiry::Step::Ask)
     }
 
     fn review_downtime(
@@ -822,7 +842,7 @@ impl CrossCheck {
             && applied.height() + MAX_LAG >= choice.target.height();
         let ask =
             self.proofs.review(view.now.elapsed, &mut self.alarm, &self.roster, has_caught_up);
-        self.events.extend(ask.map(CheckEvent::Ask));
+        self.events.extend(ask.unwrap_or_default().iter().map(CheckEvent::Ask));
         self.events
             .extend(self.proofs.goes_back_to().map(|above| CheckEvent::DropProofs { above }));
         self.proofs.holds_ledger()

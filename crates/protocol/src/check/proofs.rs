@@ -16,10 +16,10 @@ use super::audit::Comparison;
 use super::dispute::{Circumstances, Dispute, Outcome, Question, Wait};
 use super::roster::Roster;
 use super::watch::Watch;
-use crate::limits::ROUND_DEADLINE;
+use crate::limits::{ANSWER_TAKES, ROUND_DEADLINE};
 use crate::statement::Epoch;
 use crate::timing::Alarm;
-use crate::{Evidence, Heights, PastBlock, PastHashes, ProviderId};
+use crate::{Evidence, Heights, PastBlock, PastHashes, ProviderId, ProviderSet};
 
 /// One provider's position on the proven blocks.
 #[derive(Default)]
@@ -105,6 +105,8 @@ pub(crate) struct ProofGuard {
     parties: BTreeMap<ProviderId, Party>,
     /// Since when only disputes have stood between the proven blocks and their being shown.
     hearing_since: Option<Duration>,
+    /// When one provider was asked for a sign of life, if the others have yet to be.
+    called_at: Option<Duration>,
     /// The ledger may rest on no proof of a block above this height, because the node could not defend
     /// those, or was told to take none. That lasts until it restarts, or it might come to the same
     /// ledger again and again.
@@ -125,10 +127,19 @@ impl ProofGuard {
         false_proof: Option<Bytes>,
         takes_proofs: bool,
     ) -> Self {
-        let (parties, hearing_since) = Default::default();
+        let (parties, hearing_since, called_at) = Default::default();
         let ceiling = (!takes_proofs || false_proof.is_some()).then_some(0);
         let confirmed = proven.filter(|_| is_confirmed);
-        Self { proven, parties, hearing_since, ceiling, verified, false_proof, confirmed }
+        Self {
+            proven,
+            parties,
+            hearing_since,
+            called_at,
+            ceiling,
+            verified,
+            false_proof,
+            confirmed,
+        }
     }
 
     pub(super) fn forget_providers(&mut self) {
@@ -210,7 +221,7 @@ impl ProofGuard {
 
     /// Closes the open disputes with no outcome.
     fn adjourn(&mut self) {
-        self.hearing_since = None;
+        (self.hearing_since, self.called_at) = (None, None);
         self.parties.values_mut().for_each(|party| party.dispute = None);
     }
 
@@ -278,14 +289,14 @@ impl ProofGuard {
     }
 
     /// Opens the disputes that are due, and ends those that have run out of time. `has_caught_up` says that
-    /// a round has ended and that the ledger has the providers' block. Returns a provider to send a nonce.
+    /// a round has ended and that the ledger has the providers' block. Returns whom to send a nonce.
     pub(super) fn review(
         &mut self,
         now: Duration,
         alarm: &mut Alarm,
         roster: &Roster,
         has_caught_up: bool,
-    ) -> Option<ProviderId> {
+    ) -> Option<ProviderSet> {
         let proven = self.proven.filter(|_| !self.must_go_back())?;
         self.hearing_since = self.hearing_since.or(has_caught_up.then_some(now));
         // Liars that spoke up one after another could otherwise each hold the node for a deadline.
@@ -324,9 +335,18 @@ impl ProofGuard {
             }
         }
         self.weigh_objections(proven);
+        // A liar that ignored the nonce would make the deadline begin again at the next heartbeat.
+        self.called_at.take_if(|at| roster.last_signed() >= Some(*at));
+        if self.called_at.take_if(|at| alarm.reached(now, *at + ANSWER_TAKES)).is_some() {
+            return Some(roster.ids().collect());
+        }
+        if !needs_nonce {
+            return None;
+        }
+        alarm.set(*self.called_at.get_or_insert(now) + ANSWER_TAKES);
         let is_bystander = |id: &ProviderId| self.parties[id].dispute.is_none();
         let newest = roster.iter().max_by_key(|(id, watch)| (is_bystander(id), watch.heard));
-        newest.map(|(provider, _)| provider).filter(|_| needs_nonce)
+        newest.map(|(provider, _)| ProviderSet::from_iter([provider]))
     }
 
     /// Whether the node must neither confirm its ledger nor judge it by the providers' hashes.

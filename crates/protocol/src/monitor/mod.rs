@@ -144,6 +144,7 @@ impl Machine {
         let (least_work, heaviest) = (self.check.roster.least_current_work(best), best.id());
         Some(OutageReport {
             nonce,
+            time: self.out.unix.as_secs(),
             outages,
             unproved: self.index_faults().unproved,
             root: self.monitor.as_ref()?.root,

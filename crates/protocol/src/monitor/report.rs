@@ -86,6 +86,8 @@ impl Outage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutageReport {
     pub nonce: Nonce,
+    /// The monitor's clock after the nonce came, in Unix seconds.
+    pub time: u64,
     /// In the roster's order.
     pub outages: Vec<Outage>,
     /// These have not opened a root for 45 s, or have signed a false one.

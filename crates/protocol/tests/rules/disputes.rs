@@ -398,6 +398,23 @@ fn silent_disputers_all_forfeit_at_one_deadline() {
 }
 
 #[test]
+fn bystanders_that_ignore_the_nodes_nonce_do_not_prolong_a_dispute() {
+    for honest in [0, 7, 12] {
+        let mut bench = returning();
+        (bench.providers[1].wrong_from, bench.providers[1].shuns_disputes) = (Some(300), true);
+        bench.wait(1);
+        for (provider, script) in bench.providers.iter_mut().enumerate() {
+            script.mute = provider != honest;
+        }
+        bench.wait(8);
+        assert_eq!(bench.shows(), Err(Reason::AwaitingProviders));
+        bench.wait(1);
+        assert_eq!(bench.shows(), Err(Reason::CatchingUp), "{honest}");
+        assert_eq!(bench.rollbacks, [RollbackCause::Proofs]);
+    }
+}
+
+#[test]
 fn liars_that_speak_up_in_turn_hold_a_node_for_two_deadlines_at_most() {
     let mut bench = slandered(|script| script.shuns_disputes = true);
     for (script, number) in bench.providers[8..].iter_mut().zip(1..) {

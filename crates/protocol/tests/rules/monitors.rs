@@ -10,7 +10,7 @@ use kestrel_protocol::Symptom::{Behind, Late, Replaying, Unheard};
 use kestrel_protocol::*;
 
 use crate::bench::{Bench, Script};
-use crate::world::{NETWORK, key, monitor_key, seen};
+use crate::world::{NETWORK, at, key, monitor_key, seen};
 
 pub const ROSTER: u8 = 14;
 
@@ -98,6 +98,7 @@ impl Bench {
             unproved: ProviderSet::default(),
             root: None,
             nonce: [0; 16],
+            time: at(self.now).unix.as_secs(),
             outages,
             least_work: 0,
             heaviest,
@@ -733,15 +734,107 @@ fn a_monitor_reports_unproved_roots_only_once_its_own_line_has_worked_for_as_lon
     assert_eq!([40, 10].map(|it| reported_after(&mut bench, it)), [false, true]);
 }
 
+const HOUR: i64 = 3_600;
+
+impl Bench {
+    /// A node whose clock is an hour ahead of every provider's and of the chain. Its own may be the right one.
+    fn an_hour_ahead(change: impl FnOnce(&mut [Script])) -> Self {
+        let mut bench = Bench::new(ROSTER);
+        (bench.blocks.monitors, bench.clock_error_s) = (3, HOUR);
+        change(&mut bench.providers);
+        bench.restart();
+        bench.wait(11);
+        assert_eq!(bench.shows(), Err(Reason::Clock));
+        bench
+    }
+
+    /// These monitors answer, with clocks that are so far ahead of the chain's.
+    fn tell_time(&mut self, monitors: Range<MonitorId>, ahead_s: i64) {
+        let report = self.bare_report(&[]);
+        let time = report.time.saturating_add_signed(ahead_s);
+        self.give_report(monitors, OutageReport { time, ..report });
+    }
+
+    fn await_question(&mut self) {
+        let asked = self.monitor_links.len();
+        for _ in 0..150 {
+            self.wait(1);
+            if self.monitor_links.len() > asked {
+                return;
+            }
+        }
+        panic!("the monitors were not asked");
+    }
+}
+
 #[test]
-#[should_panic(expected = "open bug fast-clock-waits-at-a-first-start")]
 fn a_node_whose_clock_is_an_hour_fast_syncs_by_itself_beside_providers_and_monitors_that_agree() {
-    let mut bench = Bench::new(ROSTER);
-    (bench.blocks.monitors, bench.clock_error_s) = (3, 3_600);
-    bench.restart();
-    bench.wait(1);
-    bench.reach(0..ROSTER, "a2");
+    for monitors in [2, 3] {
+        let mut bench = Bench::an_hour_ahead(|providers| {
+            providers[..2].iter_mut().for_each(|script| script.refuses = true);
+            (providers[2].clock_error_s, providers[3].clock_error_s) = (HOUR, -HOUR);
+        });
+        bench.await_question();
+        bench.tell_time(0..monitors, 0);
+        bench.wait(3);
+        assert_eq!(bench.shows(), Ok("a1"));
+        bench.reach(2..ROSTER, "a2");
+        bench.wait(60);
+        assert_eq!(bench.shows(), Ok("a2"));
+        // The providers and the chain now freeze.
+        bench.wait(900);
+        assert_eq!(bench.shows(), Err(Reason::ChainQuiet));
+    }
+}
+
+#[test]
+fn trailing_providers_set_no_clock_back_beside_one_monitor_or_against_the_third() {
+    for (liars, honest) in [(0..0, 0..3), (0..1, 0..0), (0..1, 1..2), (0..2, 2..3)] {
+        let mut bench = Bench::an_hour_ahead(|_| ());
+        bench.await_question();
+        bench.tell_time(liars, 0);
+        bench.wait(2);
+        assert_eq!(bench.shows(), Err(Reason::Clock));
+        bench.tell_time(honest, HOUR);
+        bench.wait(60);
+        assert_eq!(bench.shows(), Err(Reason::Clock));
+    }
+}
+
+#[test]
+fn monitors_that_confirm_the_nodes_clock_are_asked_no_more() {
+    let mut bench = Bench::an_hour_ahead(|_| ());
+    bench.await_question();
+    bench.tell_time(0..3, HOUR);
+    let asked = bench.monitor_links.len();
+    bench.wait(600);
+    assert_eq!(bench.monitor_links.len(), asked);
+}
+
+#[test]
+fn monitors_set_no_clock_back_beside_half_of_the_roster_or_further_than_most_of_it() {
+    let mut bench = Bench::an_hour_ahead(|providers| providers[7..].iter_mut().for_each(hang));
+    bench.tell_time(0..3, 0);
     bench.wait(60);
-    assert!(matches!(bench.shows(), Ok("a2") | Err(Reason::Clock)));
-    assert_eq!(bench.shows(), Ok("a2"), "open bug fast-clock-waits-at-a-first-start");
+    assert_eq!(bench.shows(), Err(Reason::Clock));
+
+    let mut bench = Bench::an_hour_ahead(|_| ());
+    bench.await_question();
+    bench.tell_time(0..3, -24 * HOUR);
+    assert!(bench.status.unwrap().clock_offset.as_secs().abs_diff(3_600) < 2);
+}
+
+#[test]
+fn the_monitors_time_outlives_neither_a_restart_nor_a_change_of_the_clock() {
+    let changes: [fn(&mut Bench); 3] =
+        [Bench::restart, |it| it.clock_error_s = 0, |it| it.clock_error_s = 2 * HOUR];
+    for change in changes {
+        let mut bench = Bench::an_hour_ahead(|_| ());
+        bench.await_question();
+        bench.tell_time(0..3, 0);
+        assert_eq!(bench.shows(), Ok("a1"));
+        change(&mut bench);
+        bench.wait(20);
+        assert_eq!(bench.status.unwrap().clock_offset, Duration::ZERO);
+    }
 }
