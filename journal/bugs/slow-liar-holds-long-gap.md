@@ -4,7 +4,7 @@
 - **Test:** `crates/wallet/tests/trading/figures/monitored.rs::a_liar_that_opens_its_root_slowly_holds_no_total_beside_a_root_of_all_monitors`, `crates/wallet/tests/trading/figures/monitored.rs::a_provider_that_no_monitor_has_timed_holds_no_wake_beside_a_root_of_all_monitors`, `crates/wallet/tests/trading/figures/monitored.rs::all_monitors_hide_nothing_in_a_short_gap_or_beside_a_minority_or_a_prompt_provider`
 - **Found by:** the seeded liar, and a model that tested bad days
 
-A liar that opened its own root slowly had two minutes before the monitors' root stood in. A provider that was unheard since a wake had 45 s, unless the monitors had timed its outage. One monitor that has just started has timed none, and its report voids the others'. That fits the stalls of about 39 s that came with 22 new blocks just after a monitor's return, though those runs were not traced.
+A liar that opened its own root slowly had two minutes before the monitors' root stood in. A provider that was unheard since a wake had 45 s, unless the monitors had timed its outage. One monitor that has just started has timed none, and its report voids the others'. That fits the stalls of about 39 s that came with 22 new blocks just after a monitor's return, though those runs were not traced. In the model, a wake 20 s after the monitors' return took over 25 s, and now takes 5.5.
 
 **Cause.** Both waits guard an honest provider against two lying monitors. They also ran when every monitor had signed the root.
 

@@ -101,10 +101,10 @@ fn a_laptop_whose_lid_has_broken_its_connections_is_helped_like_one_that_starts(
 fn two_sound_monitors_are_enough_and_one_is_not() {
     let outage = step(1.0, "do = 'pause'; providers = [3]");
     for fault in ["stop", "pause", "partition"] {
-        let [two, one] = ["[0]", "[0, 1]"].map(|struck| {
-            let fault = step(90.0, &format!("do = '{fault}'; monitors = {struck}"));
-            median_wake(3, &[outage.clone(), fault])
-        });
+        let strike = |at_s, monitor| step(at_s, &format!("do = '{fault}'; monitors = [{monitor}]"));
+        let two = median_wake(3, &[outage.clone(), strike(90.0, 0)]);
+        // One is gone before the blocks come, since a root of all three would end the wait by itself.
+        let one = median_wake(3, &[outage.clone(), strike(1.0, 0), strike(90.0, 1)]);
         assert!(two <= 3.0 && one >= 45.0, "{fault}: {two} and {one} s");
     }
 }
@@ -126,9 +126,13 @@ fn a_scaled_monitor_keeps_up_on_a_line_that_has_room_for_its_callers() {
 fn a_monitor_vouches_for_no_time_before_its_own_outage() {
     let outage = step(1.0, "do = 'pause'; providers = [3]");
     for fault in ["kill", "sleep", "partition"] {
-        let fault = step(70.0, &format!("do = '{fault}'; monitors = 'all'; for_s = 10"));
-        let wait = median_wake(3, &[outage.clone(), fault.clone()]);
+        let strike = |whom| step(70.0, &format!("do = '{fault}'; monitors = {whom}; for_s = 10"));
+        let third_is_gone = step(1.0, "do = 'stop'; monitors = [2]");
+        let wait = median_wake(3, &[outage.clone(), third_is_gone, strike("[0, 1]")]);
         assert!((25.0..33.0).contains(&wait), "{fault}: {wait} s");
+        // A root of all three needs no timing.
+        let wait = median_wake(3, &[outage.clone(), strike("'all'")]);
+        assert!((5.0..15.0).contains(&wait), "{fault}: {wait} s beside such a root");
     }
 }
 
