@@ -53,7 +53,7 @@ fn amounts_that_a_revoked_release_gave_go_with_it() {
             let tokens = Vec::from_iter(trader.items().iter().map(|it| it.tokens.unwrap().0));
             assert_eq!((tokens[0], tokens.iter().sum()), (500, 1_500));
             trader.wallet.csv().unwrap();
-            let news = trader.wallet.news(None, 1, 0).notices;
+            let news = trader.wallet.news(None, 0).notices;
             assert!(news[0].text.starts_with("Received 500 KST"), "{news:?}");
         }
     }
