@@ -407,7 +407,7 @@ fn newer_deposits_crowd_no_warning_out_of_the_news() {
     owner.copied(&world).place(&mut world, send(&stranger(1).0, 1_000));
     wait(&mut world, &mut owner, 1);
     wait(&mut world, &mut owner, 8);
-    (0..4).for_each(|_| _ = deposit(&mut world, &mut owner, 9_000));
+    (0..4).for_each(|_| deposit(&mut world, &mut owner, 9_000));
     let told = Vec::from_iter(glance(&mut owner, seen, 2).into_iter().map(|(_, what)| what));
     assert_eq!(told, [Received, Received, Spent]);
     assert!(owner.wallet.unseen_news(Some(seen), 2, NOW).more);
