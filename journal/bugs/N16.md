@@ -17,3 +17,6 @@ The wallet, its writes and the journal's one atomic batch would still take about
 A fix must therefore rewrite the journal once a transaction is final and the search is whole. No answer is wrong meanwhile.
 
 The command that restores now holds one copy fewer. To refuse a backup by the machine's memory was weighed, and not built: it would refuse some that restore today with swap, and so [let strangers bar a restore](strangers-make-backup-impossible.md).
+
+Trimming in `compact` was weighed again now that the rings are fixed, by reading, and not built. A final, wholly searched transaction is still not done with: `deposits open` and `rescan --more-keys` add keys at any time, and `learn` never reads a known transaction again.
+The wallet also takes each txid from the saved bytes, and vouchers and recoveries need those bytes whole. A fix needs a kind of record that has a txid and only some outputs, and a search that fetches the rest again.

@@ -28,3 +28,15 @@ The argument holds. Tried: providers that remember failed tags. They may never h
 A key promises only "at most once", so a copy could refuse every key of another run that neither its file nor the chain has, unless the request says to place it anyway.
 That would refuse the retry that the manual asks for after each restore and each restart. The manual's answer to such a refusal is a new preview, which may name another coin. So a program that follows it would pay twice whenever the lost copy's order is still in a mempool, where today it pays once.
 A program that always sets the flag is as exposed as today. It was not built.
+
+## Fourth reading: a refusal that keeps the key's coin
+
+These ways on from the refusal were worked through against `require_verifiable_key` and `fund_for_new_key`. **None was built or run.** Each is followed as a program of 0.7.0 would: after `key_unverifiable` it looks in the history, finds nothing, and takes a new preview.
+
+| The next preview of that order gives | If the lost copy's version is in a mempool | What else it costs |
+|---|---|---|
+| A new key on the same coin | The two conflict, so providers refuse the new one and the old one is mined. Their tags differ, so the new item reads `conflicted`, and the manual then says to order anew. **That pays twice** | |
+| The same key | It is paid once, as today | The refusal must be saved, and a preview at a third copy names another coin and pays twice. An owner who means a second, equal payment gets the first one's key, and pays once for two orders |
+
+In both, a program that has kept the failed order's key goes on to place the order, since the history shows nothing. So the refusal stops only a person who remembers the failure, and it is given after every restart that loses a reply.
+A way on that is safe must keep both the coin and the tag, in every copy. That is the same key with a flag, which the third reading has weighed.
