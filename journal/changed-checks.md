@@ -882,7 +882,7 @@ A model that wrote none of them tried to refute each from the code. It ran nothi
 
 [K4](bugs/K4.md), [N14](bugs/N14.md) and [migration-bars-restored-exports](bugs/migration-bars-restored-exports.md) have their verdicts too.
 
-That reader then changed these wordings to match the code, and nobody else has read them. None follows a change of behaviour:
+That reader then changed these wordings to match the code, and [another has read them](#the-six-narrowed-wordings). None follows a change of behaviour:
 
 - A certified block is valid unless most of the roster lie or lack a consensus rule.
 - One liar's no beside a single honest provider is a tie, and a side with its own fork holds a node for 20 times that fork's length.
@@ -916,4 +916,44 @@ The same model read each against 73fd7b9c.
 | `exports_add_up` | A cut export sums to what the wallet held at its last block, with or without unswept deposits. The last export may be cut only beside a faulty provider or a cut line | Six: a wrong height, wrong or missing sums, and a cut at the end |
 | `found_coin_is_right`, which is new | `found` is for a block between the two totals'. It is right wherever 0.7.0's total had to be because an honest provider was in reach, except in wallets with funds outside their rings | Three |
 | `credited_deposits_are_buried` | A `final` row is 6 deep when it is given and at each later reading. Only a folder that was put back since may name an ancestor | Three: a lower block with no such folder, with an earlier one, and on a fork |
-| `restarts_keep_the_newest_snapshot` | Damage is an excuse up to the first answer after the start, and not only up to the start. **That is looser,** by a moment in which the node may not have opened its tables. It has had no second reader | Damage just after that answer |
+| `restarts_keep_the_newest_snapshot` | Damage is an excuse up to the first answer after the start, and not only up to the start. **That is looser,** by a moment in which the node may not have opened its tables. [A second reader upholds it](#the-checks-that-changed-with-headers-in-parts) | Damage just after that answer |
+
+## The checks that changed with headers in parts
+
+A model that wrote none of these read each change to an existing check from eb8d7aac to 67df9491. It ran nothing. These three are weaker than they need be:
+
+| Check | What it no longer holds | What would restore it |
+|---|---|---|
+| `changing_splits.rs`, `play_with_unproven_tips` | Any seed that ends on the valid tip with `chain_quiet` gets a new block, whether or not that tip is old. So a `chain_quiet` that comes too early passes here. The rest is as strict: a node gives that reason only once it follows the tip, it must show the new block, and it is watched for invalid ones throughout | Assert the run's age before mining |
+| The model's `two_sound_monitors_are_enough_and_one_is_not` | Two monitors that fail after all three have signed are no longer played. That wait fell from 45 s to 14 by [a fix](bugs/slow-liar-holds-long-gap.md), and has no bound now. Both old bounds stay, and one monitor's report still ends no wait | Keep the old case with its new bounds, as the next test does |
+| The lab's liars | The babbler remembers the blocks of `Headers`, but not of `HeadersPart`, so it learns none from a long batch. It and the flood always ask for 2,000 headers, and the liar of low-work headers sends no parts | Match both messages in `babble/memory.rs`, and draw the length |
+
+The rest:
+
+| Check | Verdict |
+|---|---|
+| The model's scaled monitors | **Looser, and right.** A line that is divided by the scale must carry only a share of what does not grow with the fleet. Callers weigh as before, and so does all on providers' lines. It eases every scaled run with monitors, so their figures can't be compared across be6650a9. That commit also changes the node, which has a test of its own |
+| The model's `a_monitor_vouches_for_no_time_before_its_own_outage` | As strict for the new rule. The old bounds hold with two monitors, and the old case has a bound on each side |
+| The scripted peers, for `GetHeaders` | No assertion changed. They ignore the length that is asked for and answer in one message, so only `swarm/headers.rs` and whole nodes play parts. `deep_forks.rs` wants the same last header |
+| The former expected failures in `long_answers.rs`, `catching_up.rs` and `thin_lines.rs` | As strict. Each has the same workload and bound |
+| The former expected failure for a fast clock | Stricter. Its monitors never answered, though its name says that they agree. It now has their reports, two dead providers, two wrong clocks and a freeze. That a node waits without them is asserted apart |
+| `submission.rs` | Stricter. Another version's child was evicted unnamed, and is now kept. No case in that file sets `list`, which is the exception |
+| The audit's `_is_owed` | **Looser, and needed.** A table can be spoiled after the start and before the node opens it. Such damage can also restart the node in place, so the first answer is the earliest safe bound. Records on both sides of it are tested |
+| The audit's other rules | Stricter |
+| `test.sh` | As strict. The same commands run, each failure reaches the exit code, and one no longer hides the next |
+| The page's concurrency | As strict, with no assertion or limit changed. On 8 cores four parts run at once in place of 13, and two beside `litecoind` in place of one. The planted faults may now build beside them, and a busy machine still excuses lapses |
+| The wallet's `pass`, `lookups.rs`, `feed.rs`, `news.rs`, `reach.rs` and `upgrading.rs` | Stricter. The new bounds in `pass` imply the old one |
+| `kinds.rs`, `phone.js`, `monitors_roots.rs`, `under_way.rs` | Stricter, by further assertions |
+
+### The six narrowed wordings
+
+The same model asked whether the older words held, from the code and the bugs' tests.
+
+| Wording | Did the older words hold? | Verdict |
+|---|---|---|
+| A certified block may be invalid if most full nodes lack a consensus rule | No. An honest provider signs what its full node accepts | Upheld |
+| One liar's no beside a single honest provider is a tie | No. One backer is no more than one no, and 0.7.0's promise 2 said so too | Upheld |
+| A hold lasts 20 times the length of the side's own fork | No. `DEAD_BRANCH_RATIO` is 20, and a fork of 20 blocks held a node for about 390 | Upheld. The code counts work, which is length only at an even difficulty |
+| Behind a proxy, backers count together | **Yes.** They all answer one poll, so the first limit covers it, as [the bug](bugs/buffered-echoes-count-together.md) says | **The row gives away more than it need.** It drops that limit's conditions: the backers must outnumber the notes, and lead each by 3 |
+| A cancellation can lose to a pin or to high fees | Yes. They already let it lose the race | It names causes, and promises no less |
+| A third monitor that is behind or slow has no veto | No. `agreed_root` and `yields_at` pass over one that is more than `MAX_LAG` behind, and wait only `LAST_MONITOR_WAIT` | Upheld |
