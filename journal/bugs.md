@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 not a bug, 1,238 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 13 open, 18 fixed in part, 27 no fix possible, 17 not a bug, 1,270 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -11,24 +11,24 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | dead-providers-hold-node-for-400-blocks | open | [dead-providers-hold-node-for-400-blocks.md](bugs/dead-providers-hold-node-for-400-blocks.md) | `crates/protocol/tests/rules/noes.rs::providers_that_die_on_the_losing_side_of_a_fork_hold_a_node_for_110_blocks_at_most` |
 | failed-orders-key-outlives-it | open | [failed-orders-key-outlives-it.md](bugs/failed-orders-key-outlives-it.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free` |
-| fast-clock-waits-at-a-first-start | open | [fast-clock-waits-at-a-first-start.md](bugs/fast-clock-waits-at-a-first-start.md) | `crates/protocol/tests/rules/monitors.rs::a_node_whose_clock_is_an_hour_fast_syncs_by_itself_beside_providers_and_monitors_that_agree` is expected to fail. `crates/protocol/tests/rules/age.rs::a_fast_clock_is_cured_at_once_by_its_owner_or_by_being_set` |
-| headers-are-fetched-many-times-on-thin-line | open | [headers-are-fetched-many-times-on-thin-line.md](bugs/headers-are-fetched-many-times-on-thin-line.md) | `lab/model/tests/thin_lines.rs::a_wake_after_nearly_empty_blocks_does_too` |
 | late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail. They show the calls. [A script](attempts/jam-timing.py) shows the stall on real processes |
 | migration-bars-restored-exports | open | [migration-bars-restored-exports.md](bugs/migration-bars-restored-exports.md) | `crates/wallet/tests/trading/reach.rs::a_restored_copy_exports_after_a_migration_that_an_older_release_signed` |
 | orders-fill-providers-lines | open | [orders-fill-providers-lines.md](bugs/orders-fill-providers-lines.md) | `lab/model/tests/overload.rs::orders_are_bought_at_three_times_the_fleets_rate` is expected to fail |
 | recovery-is-not-relayed-by-default | open | [recovery-is-not-relayed-by-default.md](bugs/recovery-is-not-relayed-by-default.md) | `crates/wallet/tests/trading/fees.rs::a_recovery_fits_the_data_output_that_default_full_nodes_relay` |
-| risen-round-trip-keeps-small-window | open | [risen-round-trip-keeps-small-window.md](bugs/risen-round-trip-keeps-small-window.md) | `crates/protocol/tests/rules/long_answers.rs::a_fetch_speeds_up_after_the_round_trip_has_grown_long` is expected to fail |
-| scaled-monitors-lose-the-chain | open | [scaled-monitors-lose-the-chain.md](bugs/scaled-monitors-lose-the-chain.md) | none in CI, since 300 nodes don't show it. Run `scaled-wake-30` in the model with `scale = 600` and `--nodes 1000 --size full`, which takes 3 minutes |
-| snapshot-holds-quicker-replay | open | [snapshot-holds-quicker-replay.md](bugs/snapshot-holds-quicker-replay.md) | `crates/protocol/tests/rules/swarm/catching_up.rs::pieces_from_slow_relays_do_not_keep_a_node_from_asking_a_provider_for_a_block_that_they_lack` |
 | split-repeats-change-address | open | [split-repeats-change-address.md](bugs/split-repeats-change-address.md) | `crates/wallet/tests/trading/outputs.rs::each_part_of_a_split_has_its_own_address` and `over_twenty_unmined_transfers_each_have_their_own_address_for_token_change`, and `payments_from_an_unmined_split_of_twenty_have_their_own_change_addresses`. `over_twenty_unmined_payments_each_have_their_own_change_address` is expected to fail |
+| strangers-dust-bars-restored-exports | open | [strangers-dust-bars-restored-exports.md](bugs/strangers-dust-bars-restored-exports.md) | `crates/wallet/tests/trading/guesses.rs::a_strangers_dust_on_a_change_key_bars_no_export_of_a_restored_wallet` |
 | K12 | fixed in part | [K12.md](bugs/K12.md) | `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_has_pruned_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_pruned_provider_exposes_a_false_proof_with_the_bundle_of_any_other`, `crates/protocol/tests/rules/disputes.rs::a_pruned_provider_wins_if_the_backers_withhold_the_block_or_send_other_bytes`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_returns_late_and_cannot_name_the_false_block_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_late_liar_that_cannot_name_a_block_costs_no_bundle_and_stops_nothing`, `crates/protocol/tests/rules/disputes.rs::one_provider_that_cannot_name_the_false_block_wins_however_many_back_it`, `crates/protocol/tests/rules/disputes.rs::an_honest_provider_that_cannot_answer_its_dispute_in_time_still_wins`, `crates/protocol/tests/rules/disputes.rs::a_provider_that_is_still_blamed_for_an_old_fault_exposes_a_false_proof` |
+| burst-bars-honest-providers | fixed in part | [burst-bars-honest-providers.md](bugs/burst-bars-honest-providers.md) | `crates/protocol/tests/rules/bursts.rs::providers_that_trail_a_burst_of_valid_blocks_keep_their_noes`, `crates/protocol/tests/rules/bursts.rs::short_lags_never_add_up_to_a_count`, `crates/protocol/tests/rules/bursts.rs::a_saved_bar_that_no_wait_backs_is_void`. The audit's `storm` with seed 53 broke `invalid_blocks_are_not_confirmed`, and its acts `rough_chain` and `invalid_branches` have the two steps |
 | copy-replaces-acknowledged-payment | fixed in part | [copy-replaces-acknowledged-payment.md](bugs/copy-replaces-acknowledged-payment.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, `crates/provider/tests/together/keys.rs::a_provider_lets_a_disk_image_replace_no_order_but_lets_the_wallet_bump_its_own` and `tests/market/previews.rs::a_bump_replaces_no_payment_of_another_copy` |
 | cut-preview-key-pays-twice | fixed in part | [cut-preview-key-pays-twice.md](bugs/cut-preview-key-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` and `crates/wallet/tests/trading/versions.rs::a_key_that_has_lost_either_end_or_both_is_refused_by_a_wallet_that_never_saw_it` |
 | disk-image-pays-bare-key-twice | fixed in part | [disk-image-pays-bare-key-twice.md](bugs/disk-image-pays-bare-key-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` |
 | ended-offer-stays-in-book | fixed in part | [ended-offer-stays-in-book.md](bugs/ended-offer-stays-in-book.md) | `tests/market/absence.rs::an_offer_leaves_the_book_at_its_end_while_its_seller_is_off` |
+| fast-clock-waits-at-a-first-start | fixed in part | [fast-clock-waits-at-a-first-start.md](bugs/fast-clock-waits-at-a-first-start.md) | `crates/protocol/tests/rules/monitors.rs::a_node_whose_clock_is_an_hour_fast_syncs_by_itself_beside_providers_and_monitors_that_agree`, `crates/protocol/tests/rules/monitors.rs::trailing_providers_set_no_clock_back_beside_one_monitor_or_against_the_third`, `crates/protocol/tests/rules/age.rs::a_fast_clock_is_cured_at_once_by_its_owner_or_by_being_set` |
 | first-lap-restore-repeats-invoice | fixed in part | [first-lap-restore-repeats-invoice.md](bugs/first-lap-restore-repeats-invoice.md) | `crates/wallet/tests/trading/addresses.rs::every_known_copy_refuses_until_it_is_told_where_to_resume` |
 | lone-fast-provider-ages-new-block | fixed in part | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::two_fast_providers_that_are_left_alone_age_no_later_block` |
+| mined-ancestors-send-search-back | fixed in part | [mined-ancestors-send-search-back.md](bugs/mined-ancestors-send-search-back.md) | `crates/wallet/tests/trading/ancestors.rs::a_liar_bars_no_order_with_the_mined_ancestors_of_a_swap_whose_coins_full_nodes_have`. `nor_with_those_of_a_swap_whose_coins_they_may_lack` is expected to fail |
 | older-blocks-wait-for-monitors | fixed in part | [older-blocks-wait-for-monitors.md](bugs/older-blocks-wait-for-monitors.md) | `crates/wallet/tests/trading/figures/older.rs::a_provider_that_never_indexes_the_older_blocks_holds_only_the_total` |
+| pinned-offer-cannot-be-cancelled | fixed in part | [pinned-offer-cannot-be-cancelled.md](bugs/pinned-offer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/reserves.rs::a_pinned_offer_tells_the_rate_that_cancels_it_and_pays_that_only_if_it_is_named` |
 | restored-locked-wallet-loses-cancellation | fixed in part | [restored-locked-wallet-loses-cancellation.md](bugs/restored-locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/reserves.rs::a_restored_wallet_that_has_locked_ends_an_offer_whose_cancellation_a_fork_has_undone` |
 | split-hides-agreed-tip | fixed in part | [split-hides-agreed-tip.md](bugs/split-hides-agreed-tip.md) | `crates/protocol/tests/rules/unproven.rs::liars_that_name_the_honest_tip_until_a_split_do_not_hide_it` |
 | standbys-echo-lying-carrier | fixed in part | [standbys-echo-lying-carrier.md](bugs/standbys-echo-lying-carrier.md) | `crates/market/tests/market/standby.rs::liars_hide_nothing_behind_neighbours_that_have_only_the_same_carriers_or_none` |
@@ -159,6 +159,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | absent-tips-vouch-after-an-outage | fixed | [absent-tips-vouch-after-an-outage.md](bugs/absent-tips-vouch-after-an-outage.md) | `crates/protocol/tests/rules/stale_minority.rs::providers_that_missed_the_round_after_an_outage_make_no_majority_with_a_stale_minority` |
 | absorbed-release-is-vouched-unseen | fixed | [absorbed-release-is-vouched-unseen.md](bugs/absorbed-release-is-vouched-unseen.md) | `crates/store/tests/store/format.rs::a_ledger_that_names_no_origin_is_not_taken_for_a_release_below_its_tables`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
 | added-proof-revives-withdrawn-quote | fixed | [added-proof-revives-withdrawn-quote.md](bugs/added-proof-revives-withdrawn-quote.md) | `crates/market/tests/market/trading/faults/listings.rs::an_added_proof_does_not_bring_back_a_sheet_whose_tokens_are_spent` |
+| added-rung-hides-far-price | fixed | [added-rung-hides-far-price.md](bugs/added-rung-hides-far-price.md) | `crates/market/tests/market/trading/waits.rs::a_ladder_that_gains_a_rung_is_still_warned_of_its_best_price` |
 | address-heading-overrules-title | fixed | [address-heading-overrules-title.md](bugs/address-heading-overrules-title.md) | `crates/wallet/tests/trading/batches.rs::no_part_of_a_heading_hides_the_unit_that_another_names` |
 | adopted-offer-loses-its-price | fixed | [adopted-offer-loses-its-price.md](bugs/adopted-offer-loses-its-price.md) | `crates/wallet/tests/trading/preview_keys.rs::an_offer_keeps_its_price_when_another_copys_opening_is_mined` |
 | adopted-swap-loses-fee-in-fork | fixed | [adopted-swap-loses-fee-in-fork.md](bugs/adopted-swap-loses-fee-in-fork.md) | `crates/wallet/tests/trading/preview_keys.rs::a_purchase_keeps_its_price_when_another_copys_version_is_mined` |
@@ -221,8 +222,8 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | bumped-limit-buy-bids-across-book | fixed | [bumped-limit-buy-bids-across-book.md](bugs/bumped-limit-buy-bids-across-book.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_bump_of_an_orders_first_swap_stops_the_later_ones_and_promises_nothing` |
 | bumped-limit-buy-never-places-anew | fixed | [bumped-limit-buy-never-places-anew.md](bugs/bumped-limit-buy-never-places-anew.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_bump_of_an_orders_first_swap_stops_the_later_ones_and_promises_nothing` |
 | bumped-offer-is-not-listed-if-seller-leaves | fixed | [bumped-offer-is-not-listed-if-seller-leaves.md](bugs/bumped-offer-is-not-listed-if-seller-leaves.md) | `tests/market/providers.rs::providers_expect_an_offer_whose_opening_has_got_a_higher_fee` |
-| burst-bars-honest-providers | fixed | [burst-bars-honest-providers.md](bugs/burst-bars-honest-providers.md) | `crates/protocol/tests/rules/bursts.rs::providers_that_trail_a_burst_of_valid_blocks_keep_their_noes`, `crates/protocol/tests/rules/bursts.rs::short_lags_never_add_up_to_a_count`, `crates/protocol/tests/rules/bursts.rs::a_saved_bar_that_no_wait_backs_is_void`. The audit's `storm` with seed 53 broke `invalid_blocks_are_not_confirmed`, and its acts `rough_chain` and `invalid_branches` have the two steps |
 | burst-of-orders-hides-maker | fixed | [burst-of-orders-hides-maker.md](bugs/burst-of-orders-hides-maker.md) | `crates/market/tests/market/trading/faults/silence.rs::orders_that_fail_together_hide_a_maker_no_longer_than_one_does`, `crates/protocol/tests/rules/calls.rs::calls_that_a_peer_would_refuse_as_too_many_wait_for_their_turn` |
+| busy-hides-placed-order | fixed | [busy-hides-placed-order.md](bugs/busy-hides-placed-order.md) | `crates/node/src/market/under_way.rs::orders_past_the_limit_are_refused_until_one_ends` |
 | busy-keys-get-no-opening | fixed | [busy-keys-get-no-opening.md](bugs/busy-keys-get-no-opening.md) | `crates/index/src/tests/searches.rs::the_hits_of_busy_keys_come_in_pages_with_exact_counts_and_each_once`, `crates/wallet/tests/trading/figures/unhelpful.rs::liars_hide_nothing_from_a_wallet_whose_keys_have_more_hits_than_an_opening_holds` |
 | busy-maker-waits-for-sockets | fixed | [busy-maker-waits-for-sockets.md](bugs/busy-maker-waits-for-sockets.md) | `crates/protocol/tests/rules/hearings.rs::a_busy_maker_hears_a_provider_as_fast_as_that_answers` |
 | busy-makers-swaps-cancelled-after-reorg | fixed | [busy-makers-swaps-cancelled-after-reorg.md](bugs/busy-makers-swaps-cancelled-after-reorg.md) | `crates/market/tests/market/trading/faults/blocks.rs::a_swap_that_is_refused_after_a_fork_has_time_for_its_turn_before_it_is_cancelled` |
@@ -234,6 +235,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | cancel-all-leaves-no-spare | fixed | [cancel-all-leaves-no-spare.md](bugs/cancel-all-leaves-no-spare.md) | `crates/wallet/tests/trading/unsynced.rs::each_cancellation_has_keys_of_its_own_and_a_spare_however_many_there_are` and `crates/wallet/tests/trading/kinds.rs::cancellations_of_several_offers_keep_every_rule` |
 | cancel-all-misses-offers-of-a-restore | fixed | [cancel-all-misses-offers-of-a-restore.md](bugs/cancel-all-misses-offers-of-a-restore.md) | `crates/wallet/tests/trading/unsynced.rs::a_restore_that_has_yet_to_find_its_offers_is_refused` |
 | cancel-all-prints-cancelled-payment | fixed | [cancel-all-prints-cancelled-payment.md](bugs/cancel-all-prints-cancelled-payment.md) | `crates/wallet/tests/trading/unsynced.rs::a_cancelled_payment_under_an_offer_is_never_printed_and_its_cancellation_is` |
+| cancel-all-prints-chain-too-long | fixed | [cancel-all-prints-chain-too-long.md](bugs/cancel-all-prints-chain-too-long.md) | `crates/wallet/tests/trading/unsynced.rs::the_offers_whose_cancellations_a_full_chain_has_no_room_for_are_named_as_open` |
 | cancel-all-prints-refused-cancellation | fixed | [cancel-all-prints-refused-cancellation.md](bugs/cancel-all-prints-refused-cancellation.md) | `crates/wallet/tests/trading/unsynced.rs::a_cheap_cancellation_gives_way_to_the_reserve_and_a_refused_one_leaves_its_offer_open` |
 | cancel-all-shares-one-token-address | fixed | [cancel-all-shares-one-token-address.md](bugs/cancel-all-shares-one-token-address.md) | `crates/wallet/tests/trading/unsynced.rs::each_cancellation_has_keys_of_its_own_and_a_spare_however_many_there_are` and `crates/wallet/tests/trading/kinds.rs::cancellations_of_several_offers_keep_every_rule` |
 | cancel-ends-reopened-quote | fixed | [cancel-ends-reopened-quote.md](bugs/cancel-ends-reopened-quote.md) | `crates/wallet/tests/trading/cancelling.rs::cancelling_a_fill_leaves_alone_a_quote_that_has_been_opened_again` |
@@ -247,6 +249,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | cancellation-takes-revived-payments-coin | fixed | [cancellation-takes-revived-payments-coin.md](bugs/cancellation-takes-revived-payments-coin.md) | `crates/wallet/tests/trading/random_payments.rs::pending_counts_the_payments_on_top_of_one_that_has_beaten_its_cancellation_between_two_forks` |
 | cancelled-limit-order-signs-again | fixed | [cancelled-limit-order-signs-again.md](bugs/cancelled-limit-order-signs-again.md) | `crates/market/tests/market/trading/limit_orders.rs::an_order_that_is_cancelled_in_mid_race_signs_for_no_other_row` |
 | cancelled-merge-reads-final-in-a-copy | fixed | [cancelled-merge-reads-final-in-a-copy.md](bugs/cancelled-merge-reads-final-in-a-copy.md) | `crates/wallet/tests/trading/preview_keys.rs::a_cancelled_merge_is_no_merge_to_a_copy` |
+| cancelled-migration-bars-restored-exports | fixed | [cancelled-migration-bars-restored-exports.md](bugs/cancelled-migration-bars-restored-exports.md) | `crates/wallet/tests/trading/reach.rs::a_restored_copy_that_cannot_find_a_migrations_input_lists_a_receipt_and_exports` |
 | cancelled-offer-sells-on-default-litecoind | fixed | [cancelled-offer-sells-on-default-litecoind.md](bugs/cancelled-offer-sells-on-default-litecoind.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_locked_wallet_ends_an_offer_though_a_later_payment_keeps_the_coin_for_the_fee` |
 | cancelled-order-keeps-lots | fixed | [cancelled-order-keeps-lots.md](bugs/cancelled-order-keeps-lots.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::no_lot_of_a_cancelled_order_stays_on_offer_if_a_refused_opening_is_mined_after_all` |
 | cancelled-order-resends-refused-purchase | fixed | [cancelled-order-resends-refused-purchase.md](bugs/cancelled-order-resends-refused-purchase.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancelled_order_does_not_send_its_refused_purchase_again` |
@@ -318,12 +321,14 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | corrected-clock-lets-statements-replay | fixed | [corrected-clock-lets-statements-replay.md](bugs/corrected-clock-lets-statements-replay.md) | `crates/protocol/tests/rules/age.rs::statements_from_a_run_with_a_fast_clock_are_not_taken_for_new_ones` |
 | corrected-pin-without-snapshot-keeps-false-ledger | fixed | [corrected-pin-without-snapshot-keeps-false-ledger.md](bugs/corrected-pin-without-snapshot-keeps-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
 | correction-is-a-downgrade | fixed | [correction-is-a-downgrade.md](bugs/correction-is-a-downgrade.md) | `tests/operator/downloads.rs::a_correction_is_a_later_release_than_any_snapshot_that_it_revokes` |
+| crash-exits-as-a-stop | fixed | [crash-exits-as-a-stop.md](bugs/crash-exits-as-a-stop.md) | `crates/provider/tests/together/datagrams.rs::a_provider_stops_when_a_signers_thread_dies` |
 | crash-holds-tokens | fixed | [crash-holds-tokens.md](bugs/crash-holds-tokens.md) | `crates/provider/tests/together/wallet.rs::tokens_wait_for_no_search_after_a_crash` |
 | crashed-makers-quotes-stay-listed | fixed | [crashed-makers-quotes-stay-listed.md](bugs/crashed-makers-quotes-stay-listed.md) | `crates/market/tests/market/trading/restarts.rs::a_locked_maker_takes_its_quotes_off_the_book_after_a_crash` |
 | crashed-takers-test-fails-by-chance | fixed | [crashed-takers-test-fails-by-chance.md](bugs/crashed-takers-test-fails-by-chance.md) | `tests/market/trading.rs::a_taker_that_crashes_after_signing_cancels_once_it_is_back` |
 | create-leaves-wallet-unlocked | fixed | [create-leaves-wallet-unlocked.md](bugs/create-leaves-wallet-unlocked.md) | `tests/market/seeds.rs::output_that_cannot_be_written_leaves_a_new_wallet_locked_and_fails_no_order` |
 | credit-counts-coin-that-no-sweep-moves | fixed | [credit-counts-coin-that-no-sweep-moves.md](bugs/credit-counts-coin-that-no-sweep-moves.md) | `crates/wallet/tests/trading/feed.rs::a_sweep_moves_coin_that_came_to_a_token_address_beside_a_transfer` |
 | credit-takes-back-final-deposits-on-stale-standby | fixed | [credit-takes-back-final-deposits-on-stale-standby.md](bugs/credit-takes-back-final-deposits-on-stale-standby.md) | `crates/wallet/tests/trading/feed.rs::the_feed_vouches_up_to_the_last_sure_block_and_for_nothing_while_it_is_unsynced` |
+| crediting-program-keeps-revoked-amount | fixed | [crediting-program-keeps-revoked-amount.md](bugs/crediting-program-keeps-revoked-amount.md) | `tests/market/python.rs::the_crediting_program_keeps_an_amount_that_a_copy_can_not_prove_unless_it_is_revoked`, and `crates/wallet/tests/trading/feed.rs::the_amounts_of_a_revoked_release_leave_the_readers_books` |
 | credits-lack-deposits | fixed | [credits-lack-deposits.md](bugs/credits-lack-deposits.md) | `crates/wallet/tests/trading/desk.rs::a_restored_wallet_vouches_for_no_sum_until_it_has_its_addresses_and_has_searched_for_them`, `tests/market/python.rs::the_crediting_program_gives_no_totals_from_a_restored_wallet_that_lacks_its_addresses` |
 | crossed-offer-has-no-warning | fixed | [crossed-offer-has-no-warning.md](bugs/crossed-offer-has-no-warning.md) | `tests/market/crossing.rs::a_listing_that_crosses_the_book_is_refused_unless_its_trader_allows_that` |
 | crowded-out-dissent-flips-without-bound | fixed | [crowded-out-dissent-flips-without-bound.md](bugs/crowded-out-dissent-flips-without-bound.md) | `crates/protocol/tests/rules/false_dissents.rs::no_word_that_flips_takes_a_node_back_over_twice_for_each_block` |
@@ -397,6 +402,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | ended-order-returns-if-cancel-loses | fixed | [ended-order-returns-if-cancel-loses.md](bugs/ended-order-returns-if-cancel-loses.md) | `crates/market/tests/market/trading/limit_orders.rs::an_order_that_a_cancellation_ends_stays_ended_if_that_loses` |
 | ended-token-finishes-slow-request | fixed | [ended-token-finishes-slow-request.md](bugs/ended-token-finishes-slow-request.md) | `tests/market/revoking.rs::no_route_takes_a_body_that_comes_after_its_token_has_ended`, `tests/market/revoking.rs::work_that_waits_for_the_wallet_ends_with_its_token` |
 | ending-costs-more-than-previewed | fixed | [ending-costs-more-than-previewed.md](bugs/ending-costs-more-than-previewed.md) | `crates/wallet/tests/trading/endings.rs::an_offer_whose_ending_would_cost_more_than_agreed_is_refused` |
+| ending-is-sent-unchecked | fixed | [ending-is-sent-unchecked.md](bugs/ending-is-sent-unchecked.md) | `crates/market/tests/market/trading/expiry.rs::an_ending_waits_until_a_provider_has_said_whether_a_buyer_has_come` |
 | endings-hold-up-orders-after-start | fixed | [endings-hold-up-orders-after-start.md](bugs/endings-hold-up-orders-after-start.md) | `crates/market/tests/market/trading/handover.rs::a_start_hands_many_endings_over_in_few_calls_and_leaves_room_for_orders` |
 | equal-offers-fail-purchase | fixed | [equal-offers-fail-purchase.md](bugs/equal-offers-fail-purchase.md) | `crates/market/tests/market/shortlists.rs::a_buyer_tries_no_taken_offer_among_more_equal_ones_than_a_shortlist_holds` |
 | equal-payments-both-read-final | fixed | [equal-payments-both-read-final.md](bugs/equal-payments-both-read-final.md) | `crates/wallet/tests/trading/versions.rs::an_equal_payment_with_no_tag_is_another_item_that_has_paid_the_payee_whatever_its_fee`, `crates/wallet/tests/trading/versions.rs::a_bump_by_other_software_has_paid_the_payee_however_it_orders_its_outputs` |
@@ -461,6 +467,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | flickering-commitment-holds-total | fixed | [flickering-commitment-holds-total.md](bugs/flickering-commitment-holds-total.md) | `crates/wallet/tests/trading/figures/liars.rs::a_true_commitment_that_is_signed_for_a_moment_is_opened` |
 | flipping-dissent-swells-wallet | fixed | [flipping-dissent-swells-wallet.md](bugs/flipping-dissent-swells-wallet.md) | `crates/protocol/tests/rules/false_dissents.rs::no_word_that_flips_takes_a_node_back_over_twice_for_each_block` |
 | flood-test-fails-under-load | fixed | [flood-test-fails-under-load.md](bugs/flood-test-fails-under-load.md) | `crates/provider/tests/together/callers.rs::a_flood_of_quic_callers_keeps_nobody_out_and_every_one_is_closed` |
+| flooded-monitor-blames-everyone | fixed | [flooded-monitor-blames-everyone.md](bugs/flooded-monitor-blames-everyone.md) | `crates/messages/tests/swarm/floods.rs::a_monitor_whose_own_line_is_flooded_calls_nobody_unproved_for_that_time` |
 | folder-put-back-in-place-bricks-wallet | fixed | [folder-put-back-in-place-bricks-wallet.md](bugs/folder-put-back-in-place-bricks-wallet.md) | `crates/store/tests/journal_copies.rs::a_copy_that_is_put_back_opens_whole_and_the_newer_files_are_kept`, `crates/wallet/tests/old_folders.rs::a_folder_that_was_put_back_over_itself_opens_whole` |
 | follower-cancels-unasked | fixed | [follower-cancels-unasked.md](bugs/follower-cancels-unasked.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_copy_does_not_replace_a_cancellation_that_a_fork_has_put_back_in_the_mempool` |
 | follower-ends-the-makers-quote | fixed | [follower-ends-the-makers-quote.md](bugs/follower-ends-the-makers-quote.md) | `crates/market/tests/market/trading/restarts.rs::a_backup_that_is_restored_elsewhere_leaves_the_makers_quote_alone` |
@@ -505,6 +512,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | full-provider-disk-freezes-totals | fixed | [full-provider-disk-freezes-totals.md](bugs/full-provider-disk-freezes-totals.md) | `crates/provider/src/index/tests.rs::on_a_full_disk_the_newest_blocks_are_served_from_memory_and_the_rest_count_as_pruned` |
 | full-rpc-queue-drops-provider | fixed | [full-rpc-queue-drops-provider.md](bugs/full-rpc-queue-drops-provider.md) | `crates/provider/tests/rpc.rs::a_call_that_a_full_queue_turned_away_is_made_again` |
 | gap-between-splits-carries-a-block | fixed | [gap-between-splits-carries-a-block.md](bugs/gap-between-splits-carries-a-block.md) | `crates/protocol/tests/rules/splits.rs::no_gap_between_two_splits_carries_a_branch` |
+| gap-calls-older-history-complete | fixed | [gap-calls-older-history-complete.md](bugs/gap-calls-older-history-complete.md) | `crates/wallet/tests/trading/figures/older.rs::a_gap_does_not_make_the_history_of_the_older_blocks_complete` |
 | gap-tokens-wait-for-a-block | fixed | [gap-tokens-wait-for-a-block.md](bugs/gap-tokens-wait-for-a-block.md) | `crates/wallet/tests/trading/figures/pruned.rs::tokens_that_came_in_pruned_blocks_are_not_said_to_wait_for_a_block` |
 | gather-forgets-objection | fixed | [gather-forgets-objection.md](bugs/gather-forgets-objection.md) | `tests/snapshot.rs::gather_drops_the_signature_of_a_provider_that_has_signed_a_rival_since` |
 | gather-hides-differing-signature | fixed | [gather-hides-differing-signature.md](bugs/gather-hides-differing-signature.md) | `tests/snapshot.rs::gather_drops_the_signature_of_a_provider_that_has_signed_a_rival_since` |
@@ -513,6 +521,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | hard-link-clone-corrupts-wallet | fixed | [hard-link-clone-corrupts-wallet.md](bugs/hard-link-clone-corrupts-wallet.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_ignores_what_the_original_adds_to_their_shared_files`, `crates/wallet/tests/old_folders.rs::a_hard_linked_clone_opens_whole` |
 | hard-link-clone-is-no-copy | fixed | [hard-link-clone-is-no-copy.md](bugs/hard-link-clone-is-no-copy.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_is_a_copy_and_its_original_never_becomes_one` |
 | hard-links-back-in-their-own-folder | fixed | [hard-links-back-in-their-own-folder.md](bugs/hard-links-back-in-their-own-folder.md) | `crates/store/tests/journal_copies.rs::hard_links_that_return_to_their_own_folder_are_a_copy`, and `tests/market/revoking.rs::hard_links_that_return_to_their_emptied_folder_revive_no_token` |
+| headers-are-fetched-many-times-on-thin-line | fixed | [headers-are-fetched-many-times-on-thin-line.md](bugs/headers-are-fetched-many-times-on-thin-line.md) | `lab/model/tests/thin_lines.rs::a_wake_after_nearly_empty_blocks_does_too`, and `crates/protocol/tests/rules/swarm/headers.rs` |
 | heading-units-still-paid-as-coin | fixed | [heading-units-still-paid-as-coin.md](bugs/heading-units-still-paid-as-coin.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused`, `stray_quotation_marks_change_no_amount` |
 | healed-split-leaves-majority-absent | fixed | [healed-split-leaves-majority-absent.md](bugs/healed-split-leaves-majority-absent.md) | `crates/protocol/tests/rules/splits.rs::providers_that_refused_are_called_again_when_a_backer_returns`, `crates/protocol/tests/rules/splits.rs::providers_whose_visits_have_ended_get_a_last_call_too`, `crates/protocol/tests/rules/splits.rs::an_absence_from_an_overlapping_round_gives_lost_backers_no_vote` |
 | heartbeats-keep-wallets-redialling | fixed | [heartbeats-keep-wallets-redialling.md](bugs/heartbeats-keep-wallets-redialling.md) | `crates/wallet/tests/trading/annexes.rs::a_deep_fork_or_a_burst_of_blocks_sends_no_running_wallet_to_the_providers`, `lab/model/tests/overload.rs::a_full_fleets_wallets_recover_from_a_deep_fork_on_a_bad_day` |
@@ -534,9 +543,11 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | highest-rate-cannot-be-replaced | fixed | [highest-rate-cannot-be-replaced.md](bugs/highest-rate-cannot-be-replaced.md) | `crates/wallet/tests/trading/fees.rs::a_payment_at_the_highest_rate_can_be_sped_up_and_cancelled_at_its_previews_rate` |
 | highest-roster-number-is-final | fixed | [highest-roster-number-is-final.md](bugs/highest-roster-number-is-final.md) | `tests/operator/keys.rs::two_root_keys_end_the_theft_of_both_other_keys` |
 | history-at-a-fork-calls-gone-offer-open | fixed | [history-at-a-fork-calls-gone-offer-open.md](bugs/history-at-a-fork-calls-gone-offer-open.md) | `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_calls_no_offer_open_that_is_sold_or_yet_to_be_opened`, `crates/wallet/tests/trading/figures/forks.rs::a_history_at_a_fork_gives_no_item_the_outcome_of_either_chain`, `crates/wallet/tests/trading/copies.rs::an_offer_whose_sale_a_fork_has_removed_is_open_in_a_backup_that_has_yet_to_search`, `crates/wallet/tests/trading/random.rs::an_offer_whose_opening_a_liar_hides_is_open_after_a_restart` |
+| hung-full-node-stops-monitors-root | fixed | [hung-full-node-stops-monitors-root.md](bugs/hung-full-node-stops-monitors-root.md) | `crates/provider/src/index/tests.rs::a_monitor_waits_for_no_block_of_a_hung_full_node_and_still_takes_its_late_answer` |
 | hung-hook-outlives-its-minute | fixed | [hung-hook-outlives-its-minute.md](bugs/hung-hook-outlives-its-minute.md) | `crates/node/src/wallet/news.rs::a_program_that_is_ended_takes_its_commands_with_it` |
 | hung-up-orders-queue | fixed | [hung-up-orders-queue.md](bugs/hung-up-orders-queue.md) | `crates/node/src/market/under_way.rs::orders_past_the_limit_are_refused_until_one_ends` |
 | hung-up-unlocks-fill-memory | fixed | [hung-up-unlocks-fill-memory.md](bugs/hung-up-unlocks-fill-memory.md) | `crates/node/src/wallet/keys.rs::work_keeps_its_turn_after_its_caller_has_hung_up` |
+| ignored-nonce-prolongs-dispute | fixed | [ignored-nonce-prolongs-dispute.md](bugs/ignored-nonce-prolongs-dispute.md) | `crates/protocol/tests/rules/disputes.rs::bystanders_that_ignore_the_nodes_nonce_do_not_prolong_a_dispute` |
 | image-repeats-in-order-and-pays-twice | fixed | [image-repeats-in-order-and-pays-twice.md](bugs/image-repeats-in-order-and-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key` |
 | import-drops-second-label | fixed | [import-drops-second-label.md](bugs/import-drops-second-label.md) | `crates/wallet/tests/trading/labels.rs::an_import_shortens_a_long_label_and_joins_those_of_one_subject` |
 | imported-token-label-names-coin-address | fixed | [imported-token-label-names-coin-address.md](bugs/imported-token-label-names-coin-address.md) | `crates/wallet/tests/trading/addresses.rs::a_payees_token_address_stays_one_through_an_export_of_the_labels` |
@@ -611,6 +622,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | limit-preview-passes-waiting-funds | fixed | [limit-preview-passes-waiting-funds.md](bugs/limit-preview-passes-waiting-funds.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_preview_refuses_a_live_sale_whose_tokens_wait_for_a_block_as_its_order_does` |
 | limit-receipt-says-order-again | fixed | [limit-receipt-says-order-again.md](bugs/limit-receipt-says-order-again.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::a_reply_never_says_to_order_again_what_the_order_makes_up_for` |
 | link-reads-tokens-as-coin | fixed | [link-reads-tokens-as-coin.md](bugs/link-reads-tokens-as-coin.md) | `crates/wallet/src/intents/link.rs::a_pasted_link_reads_like_a_clean_one` |
+| link-stands-beside-corrected-amount | fixed | [link-stands-beside-corrected-amount.md](bugs/link-stands-beside-corrected-amount.md) | `tests/page/second-looks.js`, "shows no link for an amount that was corrected while the node made it" |
 | link-with-open-amount-is-refused | fixed | [link-with-open-amount-is-refused.md](bugs/link-with-open-amount-is-refused.md) | `crates/wallet/src/intents/link.rs::a_payment_keeps_to_the_amount_of_its_link` |
 | list-drops-decimal-comma | fixed | [list-drops-decimal-comma.md](bugs/list-drops-decimal-comma.md) | `crates/wallet/tests/trading/batches.rs::a_decimal_comma_is_never_taken_for_a_separator` |
 | list-hides-payees-labels | fixed | [list-hides-payees-labels.md](bugs/list-hides-payees-labels.md) | `crates/wallet/tests/trading/labels.rs::a_list_shows_its_payees_labels` |
@@ -660,6 +672,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | makers-dropped-parent-moves-order | fixed | [makers-dropped-parent-moves-order.md](bugs/makers-dropped-parent-moves-order.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::an_order_takes_no_dearer_row_if_a_spike_has_dropped_its_makers_parent` |
 | manual-lacks-stopping | fixed | [manual-lacks-stopping.md](bugs/manual-lacks-stopping.md) | the audit's rule `codes_are_those_of_the_manual` |
 | many-unmined-keys-pay-twice | fixed | [many-unmined-keys-pay-twice.md](bugs/many-unmined-keys-pay-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_copy_refuses_a_new_key_at_once_until_its_owner_declares_the_other_gone` |
+| many-versions-evict-other-copy | fixed | [many-versions-evict-other-copy.md](bugs/many-versions-evict-other-copy.md) | `crates/wallet/tests/trading/copies.rs::a_payment_with_any_number_of_versions_replaces_no_order_of_another_copy` |
 | mapped-files-pile-up-on-fat | fixed | [mapped-files-pile-up-on-fat.md](bugs/mapped-files-pile-up-on-fat.md) | `crates/os/src/file.rs::a_file_in_use_loses_its_name_at_once_and_its_room_at_a_later_removal` |
 | market-order-stops-short-of-book | fixed | [market-order-stops-short-of-book.md](bugs/market-order-stops-short-of-book.md) | `crates/market/tests/market/shortlists.rs::an_order_finds_the_only_lots_that_make_up_its_amount` and `crates/market/src/sizes.rs::an_order_is_finished_whenever_some_lots_make_up_its_amount` |
 | max-peers-exceeded | fixed | [max-peers-exceeded.md](bugs/max-peers-exceeded.md) | `crates/protocol/src/net/admission.rs::a_relay_keeps_to_the_cap_that_its_operator_has_set` |
@@ -695,6 +708,8 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | new-wallet-skips-blocks-of-catch-up | fixed | [new-wallet-skips-blocks-of-catch-up.md](bugs/new-wallet-skips-blocks-of-catch-up.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_that_is_made_before_its_first_sync_finds_what_its_words_were_paid_meanwhile`, `crates/wallet/tests/trading/figures/totals.rs::a_wallet_whose_first_blocks_the_last_release_skipped_mends_itself_once` |
 | newcomer-has-the-chain-read-whole | fixed | [newcomer-has-the-chain-read-whole.md](bugs/newcomer-has-the-chain-read-whole.md) | `crates/wallet/tests/trading/figures/long_gaps.rs::a_provider_that_joins_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/unhelpful.rs::a_provider_that_joins_or_returns_has_no_long_past_read_whole`, `crates/wallet/tests/trading/figures/liars.rs::no_provider_holds_the_coin_total_of_a_wallet_with_a_long_search` |
 | newcomer-leaves-liars-total-sure | fixed | [newcomer-leaves-liars-total-sure.md](bugs/newcomer-leaves-liars-total-sure.md) | `crates/wallet/tests/trading/figures/newcomers.rs::what_liars_vouched_for_is_not_sure_beside_a_newcomer_that_is_down_or_pruned` |
+| newcomer-skips-gap-that-liar-closes | fixed | [newcomer-skips-gap-that-liar-closes.md](bugs/newcomer-skips-gap-that-liar-closes.md) | `crates/wallet/tests/trading/figures/lost_blocks.rs::a_provider_that_joins_during_a_gap_is_searched_in_it_though_a_liar_has_closed_it`, `a_provider_is_asked_again_about_a_gap_once_older_coin_has_turned_up` and `and_once_deposit_addresses_have_been_opened` |
+| news-announces-reorged-deposit | fixed | [news-announces-reorged-deposit.md](bugs/news-announces-reorged-deposit.md) | `crates/wallet/tests/trading/news.rs::a_deposit_that_nobody_has_heard_of_is_not_told_while_the_node_has_stepped_back_from_its_block` |
 | news-hides-undone-sale | fixed | [news-hides-undone-sale.md](bugs/news-hides-undone-sale.md) | `crates/wallet/tests/trading/news.rs::a_sale_that_a_fork_undoes_is_told_whoever_has_cancelled` |
 | news-never-names-deposit | fixed | [news-never-names-deposit.md](bugs/news-never-names-deposit.md) | `crates/wallet/tests/trading/news.rs::a_deposit_is_named_once_though_a_fork_has_it_searched_again` |
 | next-release-damages-running-node | fixed | [next-release-damages-running-node.md](bugs/next-release-damages-running-node.md) | `crates/store/tests/store/release.rs::writing_over_the_shipped_file_leaves_the_installed_release_alone` |
@@ -715,6 +730,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | old-false-ledger-survives-upgrade | fixed | [old-false-ledger-survives-upgrade.md](bugs/old-false-ledger-survives-upgrade.md) | `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
 | old-filled-quote-refuses-withdrawal | fixed | [old-filled-quote-refuses-withdrawal.md](bugs/old-filled-quote-refuses-withdrawal.md) | `crates/wallet/tests/trading/upgrading.rs::withdrawing_an_old_quote_that_was_filled_leaves_its_swap_alone` |
 | old-folder-counts-past-a-withdrawal | fixed | [old-folder-counts-past-a-withdrawal.md](bugs/old-folder-counts-past-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
+| old-keys-notice-blocks-roster | fixed | [old-keys-notice-blocks-roster.md](bugs/old-keys-notice-blocks-roster.md) | `crates/provider/tests/together/roster.rs::a_notice_by_a_replaced_release_key_keeps_no_roster_from_a_node_with_the_new_key` |
 | old-opening-outlives-cancellation | fixed | [old-opening-outlives-cancellation.md](bugs/old-opening-outlives-cancellation.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_that_was_bumped_and_cancelled_ends_whichever_opening_is_mined` |
 | old-passphrase-still-opens-data-folder | fixed | [old-passphrase-still-opens-data-folder.md](bugs/old-passphrase-still-opens-data-folder.md) | `tests/market/seeds.rs::a_restore_that_found_nothing_can_be_tried_again_and_its_keys_are_kept`, `crates/wallet/tests/trading/passphrases.rs::a_change_leaves_no_file_aside_with_the_old_passphrase_and_removes_no_other_seed` |
 | old-quote-refuses-a-second-withdrawal | fixed | [old-quote-refuses-a-second-withdrawal.md](bugs/old-quote-refuses-a-second-withdrawal.md) | `crates/wallet/tests/trading/upgrading.rs::an_old_quote_can_be_withdrawn_whether_or_not_it_had_ended` |
@@ -728,6 +744,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | old-tips-vouch-after-a-wake | fixed | [old-tips-vouch-after-a-wake.md](bugs/old-tips-vouch-after-a-wake.md) | `crates/protocol/tests/rules/stale_minority.rs::providers_that_owe_their_headers_make_no_majority_with_a_stale_minority`, `crates/protocol/tests/rules/stale_minority.rs::a_late_provider_that_owes_its_header_does_not_vouch_for_its_tip_from_before_the_sleep` |
 | old-verdict-blocks-upgraded-node | fixed | [old-verdict-blocks-upgraded-node.md](bugs/old-verdict-blocks-upgraded-node.md) | `crates/provider/tests/together/release/audits.rs::the_verdict_of_a_release_that_knew_no_undo_steps_stops_no_node` |
 | old-verdict-returns-with-late-signatures | fixed | [old-verdict-returns-with-late-signatures.md](bugs/old-verdict-returns-with-late-signatures.md) | `crates/provider/tests/together/release/audits.rs::nor_does_it_once_that_release_has_waited_for_its_signatures` |
+| old-warning-is-cleared-unread | fixed | [old-warning-is-cleared-unread.md](bugs/old-warning-is-cleared-unread.md) | `crates/wallet/tests/trading/news.rs::newer_deposits_crowd_no_warning_out_of_the_news` |
 | older-folder-erases-a-withdrawal | fixed | [older-folder-erases-a-withdrawal.md](bugs/older-folder-erases-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
 | older-payment-credited-to-new-payer | fixed | [older-payment-credited-to-new-payer.md](bugs/older-payment-credited-to-new-payer.md) | `crates/wallet/tests/trading/figures/older.rs::an_older_deposit_is_not_credited_to_whoever_has_got_its_address_since` |
 | older-payment-frees-unpaid-invoice | fixed | [older-payment-frees-unpaid-invoice.md](bugs/older-payment-frees-unpaid-invoice.md) | `crates/wallet/tests/trading/figures/older.rs::an_older_deposit_frees_no_address_that_awaits_its_payer` |
@@ -743,9 +760,11 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | one-failed-open-deletes-newer-snapshots | fixed | [one-failed-open-deletes-newer-snapshots.md](bugs/one-failed-open-deletes-newer-snapshots.md) | `crates/store/tests/store/damage.rs::a_disk_error_at_one_start_costs_no_snapshot` |
 | one-liar-hides-best-bid | fixed | [one-liar-hides-best-bid.md](bugs/one-liar-hides-best-bid.md) | `crates/market/tests/market/spreading.rs::peers_that_announce_a_listing_again_and_never_send_it_hide_it_for_one_turn_each` |
 | one-liar-sends-node-to-genesis | fixed | [one-liar-sends-node-to-genesis.md](bugs/one-liar-sends-node-to-genesis.md) | `crates/store/tests/store/trail.rs::a_long_catch_up_by_proofs_keeps_the_snapshot_before_it_until_they_are_confirmed`, `crates/store/tests/store/trail.rs::a_snapshot_in_the_midst_of_confirmed_proofs_is_verified_after_a_restart` |
+| one-liar-sets-quiet-fee-rate | fixed | [one-liar-sets-quiet-fee-rate.md](bugs/one-liar-sets-quiet-fee-rate.md) | `crates/wallet/tests/trading/figures/totals.rs::one_liar_does_not_set_the_fee_rate_where_the_others_have_no_estimate`, and `providers_that_have_said_nothing_yet_do_not_lower_the_fee_rate` |
 | one-odd-digest-holds-node | fixed | [one-odd-digest-holds-node.md](bugs/one-odd-digest-holds-node.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | one-provider-keeps-ended-offer-on-sale | fixed | [one-provider-keeps-ended-offer-on-sale.md](bugs/one-provider-keeps-ended-offer-on-sale.md) | `tests/market/absence.rs::a_provider_that_was_away_at_the_listing_ends_the_offer_too` |
 | one-read-error-empties-a-segment | fixed | [one-read-error-empties-a-segment.md](bugs/one-read-error-empties-a-segment.md) | `crates/store/tests/store/bundle_log.rs::one_failed_read_loses_no_bundle` |
+| open-calls-unsearched-deposits-listed | fixed | [open-calls-unsearched-deposits-listed.md](bugs/open-calls-unsearched-deposits-listed.md) | `crates/wallet/tests/trading/desk.rs::no_block_is_called_complete_before_it_is_searched_for_newly_opened_addresses` |
 | open-fails-on-a-failing-disk | fixed | [open-fails-on-a-failing-disk.md](bugs/open-fails-on-a-failing-disk.md) | `tests/operator/installed.rs::the_page_opens_although_the_folder_takes_no_lock_log_or_link` |
 | open-order-reads-refused-cancellation | fixed | [open-order-reads-refused-cancellation.md](bugs/open-order-reads-refused-cancellation.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::a_working_order_does_not_take_over_the_refusal_of_a_cancellation_that_its_node_has_made` |
 | open-takes-no-proxy | fixed | [open-takes-no-proxy.md](bugs/open-takes-no-proxy.md) | `tests/operator/installed.rs::a_proxy_that_is_named_at_the_first_start_holds_for_every_later_one` |
@@ -817,7 +836,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | pending-differs-from-items-after-fork | fixed | [pending-differs-from-items-after-fork.md](bugs/pending-differs-from-items-after-fork.md) | `crates/wallet/tests/trading/random.rs::pending_is_the_sum_of_the_unmined_items_after_a_fork_has_removed_swaps` |
 | pending-misfits-after-undone-cancellation | fixed | [pending-misfits-after-undone-cancellation.md](bugs/pending-misfits-after-undone-cancellation.md) | `crates/wallet/tests/trading/random_payments.rs::pending_fits_the_items_after_a_fork_undoes_one_of_two_cancellations` |
 | phone-market-order-at-its-bound | fixed | [phone-market-order-at-its-bound.md](bugs/phone-market-order-at-its-bound.md) | `tests/page/phone.js`, "pairs a phone, which is offered only what its token can do" |
-| pinned-offer-cannot-be-cancelled | fixed | [pinned-offer-cannot-be-cancelled.md](bugs/pinned-offer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/reserves.rs::a_pinned_offer_tells_the_rate_that_cancels_it_and_pays_that_only_if_it_is_named` |
+| phone-never-hears-of-undone-deposit | fixed | [phone-never-hears-of-undone-deposit.md](bugs/phone-never-hears-of-undone-deposit.md) | `crates/wallet/tests/trading/news.rs::a_reader_who_marks_nothing_hears_that_a_deposit_is_undone_and_is_back` |
 | placed-ladder-reads-unplaced | fixed | [placed-ladder-reads-unplaced.md](bugs/placed-ladder-reads-unplaced.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |
 | plain-payment-is-charted-as-swap | fixed | [plain-payment-is-charted-as-swap.md](bugs/plain-payment-is-charted-as-swap.md) | `crates/market/tests/market/prices.rs::a_payment_whose_coin_comes_before_its_tokens_is_no_swap` |
 | plain-serial-hides-mweb-payment | fixed | [plain-serial-hides-mweb-payment.md](bugs/plain-serial-hides-mweb-payment.md) | `crates/chain/src/block.rs::a_payment_out_of_mweb_is_read_from_a_full_node_that_leaves_out_its_data` |
@@ -864,6 +883,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | pruned-opening-drops-its-fee | fixed | [pruned-opening-drops-its-fee.md](bugs/pruned-opening-drops-its-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::a_cancelled_offer_gives_no_partial_fee_if_its_opening_lies_in_pruned_blocks` |
 | pruned-opening-gives-other-versions-fee | fixed | [pruned-opening-gives-other-versions-fee.md](bugs/pruned-opening-gives-other-versions-fee.md) | `crates/wallet/tests/trading/figures/pruned.rs::the_end_of_an_offer_tells_which_of_its_openings_lies_in_pruned_blocks` |
 | pruned-provider-is-chosen-as-helper | fixed | [pruned-provider-is-chosen-as-helper.md](bugs/pruned-provider-is-chosen-as-helper.md) | `crates/wallet/tests/trading/figures/pruned.rs::no_pruned_provider_is_needed_for_the_blocks_that_it_lacks` |
+| pruned-provider-vouches-for-fork-it-never-saw | fixed | [pruned-provider-vouches-for-fork-it-never-saw.md](bugs/pruned-provider-vouches-for-fork-it-never-saw.md) | `crates/wallet/tests/trading/figures/lost_blocks.rs::a_pruned_provider_has_not_vouched_for_a_fork_below_the_blocks_that_it_first_lacked` |
 | pruned-restore-counts-far-tokens | fixed | [pruned-restore-counts-far-tokens.md](bugs/pruned-restore-counts-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::a_restore_from_pruned_providers_has_its_tokens_and_can_move_in_those_outside_the_ring` |
 | pruned-vouchers-let-one-liar-cut-total | fixed | [pruned-vouchers-let-one-liar-cut-total.md](bugs/pruned-vouchers-let-one-liar-cut-total.md) | `crates/wallet/tests/trading/figures/pruned.rs::one_liar_cuts_no_total_beside_honest_providers_that_have_pruned_the_block` |
 | psbt-spends-removed-deposit | fixed | [psbt-spends-removed-deposit.md](bugs/psbt-spends-removed-deposit.md) | `crates/wallet/tests/trading/watching.rs::a_psbt_is_stale_only_while_a_reorganisation_has_removed_its_coin` |
@@ -927,6 +947,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | refused-start-stops-provider | fixed | [refused-start-stops-provider.md](bugs/refused-start-stops-provider.md) | `tests/operator/installed.rs::a_start_that_is_refused_in_a_providers_folder_saves_no_proxy` |
 | refused-swap-reads-unsigned | fixed | [refused-swap-reads-unsigned.md](bugs/refused-swap-reads-unsigned.md) | `crates/wallet/tests/trading/refused_swaps.rs::a_swap_that_providers_refuse_reads_as_its_complete_version` |
 | refused-swap-spoils-limit-preview | fixed | [refused-swap-spoils-limit-preview.md](bugs/refused-swap-spoils-limit-preview.md) | `crates/market/tests/market/trading/limit_orders/refusals.rs::a_sale_lists_the_lots_of_its_preview_on_the_coin_of_a_swap_that_has_lost_a_race` |
+| refuted-release-comes-back | fixed | [refuted-release-comes-back.md](bugs/refuted-release-comes-back.md) | `crates/provider/tests/together/release/corrections.rs::a_release_that_a_nodes_own_replay_has_refuted_stays_so_when_that_ledger_is_lost`, `crates/store/tests/store/false_release.rs::a_refuted_release_does_not_take_the_place_of_the_ledger_that_refuted_it` |
 | regulars-deposit-loses-last-addresses | fixed | [regulars-deposit-loses-last-addresses.md](bugs/regulars-deposit-loses-last-addresses.md) | `crates/wallet/tests/trading/addresses.rs::an_early_payers_deposit_costs_none_of_the_last_addresses` |
 | reindexing-provider-lets-liars-hide | fixed | [reindexing-provider-lets-liars-hide.md](bugs/reindexing-provider-lets-liars-hide.md) | `crates/wallet/tests/trading/figures/monitored.rs::liars_hide_nothing_beside_an_honest_provider_that_cannot_open_the_root_that_it_has_lost` |
 | relays-ask-for-addenda-in-a-circle | fixed | [relays-ask-for-addenda-in-a-circle.md](bugs/relays-ask-for-addenda-in-a-circle.md) | `lab/model/tests/bad_days.rs::base_coin_is_counted_at_the_shown_block_while_a_dissent_holds_back_the_next` |
@@ -934,6 +955,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | release-hides-recent-trades | fixed | [release-hides-recent-trades.md](bugs/release-hides-recent-trades.md) | `tests/market/previews.rs::a_node_that_lacks_the_blocks_of_recent_swaps_still_warns_of_a_bad_price` |
 | remade-cancellation-kills-later-payment | fixed | [remade-cancellation-kills-later-payment.md](bugs/remade-cancellation-kills-later-payment.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_is_not_made_again_over_a_later_payment_that_has_its_coin`, `crates/wallet/tests/trading/refused_swaps.rs::a_refused_swap_is_not_cancelled_over_a_later_payment_that_is_refused_too` |
 | remade-cancellation-overtakes-its-evictor | fixed | [remade-cancellation-overtakes-its-evictor.md](bugs/remade-cancellation-overtakes-its-evictor.md) | `crates/wallet/tests/trading/lost_cancellations.rs::a_cancellation_that_is_made_anew_is_accepted_though_it_overtakes_the_one_that_evicted_the_first` |
+| remainder-on-price-is-claimed-as-nothing | fixed | [remainder-on-price-is-claimed-as-nothing.md](bugs/remainder-on-price-is-claimed-as-nothing.md) | `crates/wallet/tests/trading/guesses.rs::a_remainder_that_a_buyer_has_put_on_an_offers_price_is_not_claimed_to_be_nothing` |
 | remake-drops-offers-end | fixed | [remake-drops-offers-end.md](bugs/remake-drops-offers-end.md) | `crates/wallet/tests/trading/second_orders.rs::a_remade_offer_keeps_its_end_and_one_that_has_ended_is_not_remade` |
 | remark-hides-titles-unit | fixed | [remark-hides-titles-unit.md](bugs/remark-hides-titles-unit.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused` |
 | remembered-lead-passes-off-frozen-tip | fixed | [remembered-lead-passes-off-frozen-tip.md](bugs/remembered-lead-passes-off-frozen-tip.md) | `crates/protocol/tests/rules/age.rs::providers_that_set_their_clocks_back_at_a_new_block_pass_off_no_old_tip_later`, `crates/protocol/tests/rules/age.rs::providers_that_trail_by_a_day_from_the_start_pass_off_no_old_tip_later` |
@@ -948,9 +970,11 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | repeat-at-another-rate-hides-swaps | fixed | [repeat-at-another-rate-hides-swaps.md](bugs/repeat-at-another-rate-hides-swaps.md) | `crates/market/tests/market/trading/keys.rs::a_repeat_at_another_fee_rate_or_limit_gives_every_swap` |
 | repeat-in-spike-says-nothing-was-signed | fixed | [repeat-in-spike-says-nothing-was-signed.md](bugs/repeat-in-spike-says-nothing-was-signed.md) | `crates/market/tests/market/trading/waits.rs::a_repeat_in_a_spike_is_not_told_that_it_underpays` and `tests/market/kinds.rs::a_locked_wallet_gives_the_item_of_every_repeated_command` |
 | repeat-on-full-disk-says-never-sent | fixed | [repeat-on-full-disk-says-never-sent.md](bugs/repeat-on-full-disk-says-never-sent.md) | `crates/provider/tests/together/keys.rs::a_repeated_order_gets_its_item_on_a_full_disk` |
+| repeat-warning-misses | fixed | [repeat-warning-misses.md](bugs/repeat-warning-misses.md) | `crates/wallet/tests/trading/payments.rs::a_list_is_called_a_repeat_though_it_was_paid_in_capitals_and_another_amount_has_followed` |
 | repeat-without-agreed-pays-twice | fixed | [repeat-without-agreed-pays-twice.md](bugs/repeat-without-agreed-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_bare_key_changes_no_orders_coins` |
 | repeated-cancel-ends-another-offer | fixed | [repeated-cancel-ends-another-offer.md](bugs/repeated-cancel-ends-another-offer.md) | `crates/wallet/tests/trading/repeats.rs::a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy`, `crates/wallet/tests/trading/repeats.rs::both_keys_hold_when_an_order_with_one_input_is_bumped_or_cancelled` |
 | repeated-dial-passes-for-prompt | fixed | [repeated-dial-passes-for-prompt.md](bugs/repeated-dial-passes-for-prompt.md) | `crates/protocol/tests/rules/changing_splits.rs::a_late_dial_is_late_although_it_is_the_only_one` |
+| repeated-key-evicts-later-payments | fixed | [repeated-key-evicts-later-payments.md](bugs/repeated-key-evicts-later-payments.md) | `crates/wallet/tests/trading/copies.rs::a_key_that_the_words_repeat_at_a_higher_fee_evicts_no_later_payment_of_the_lost_copy` |
 | repeated-proofs-fill-memory | fixed | [repeated-proofs-fill-memory.md](bugs/repeated-proofs-fill-memory.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_repeats_proofs_or_pages_is_asked_once` |
 | replaced-deposit-frees-unpaid-address | fixed | [replaced-deposit-frees-unpaid-address.md](bugs/replaced-deposit-frees-unpaid-address.md) | `crates/wallet/tests/trading/addresses.rs::no_address_comes_again_however_it_is_paid`, since [no address is given twice](one-payer-per-address.md) any more |
 | replaced-lots-cost-more-than-previewed | fixed | [replaced-lots-cost-more-than-previewed.md](bugs/replaced-lots-cost-more-than-previewed.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellations_preview_names_the_fees_for_refused_lots_that_are_mined_after_all` |
@@ -1032,6 +1056,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | revoked-release-stays-in-history | fixed | [revoked-release-stays-in-history.md](bugs/revoked-release-stays-in-history.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_a_revoked_release_gave_go_with_it`, `crates/wallet/tests/trading/revoked.rs::a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount`, `crates/wallet/tests/trading/revoked.rs::so_do_such_tokens_that_were_all_passed_on` |
 | revoked-release-wins-a-dispute | fixed | [revoked-release-wins-a-dispute.md](bugs/revoked-release-wins-a-dispute.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_with_the_signatures_of_a_revoked_release` |
 | revoked-token-goes-on-trading | fixed | [revoked-token-goes-on-trading.md](bugs/revoked-token-goes-on-trading.md) | `tests/market/revoking.rs::orders_that_wait_for_a_maker_or_for_their_turn_end_with_their_token` |
+| risen-round-trip-keeps-small-window | fixed | [risen-round-trip-keeps-small-window.md](bugs/risen-round-trip-keeps-small-window.md) | `crates/protocol/tests/rules/long_answers.rs::a_fetch_speeds_up_after_the_round_trip_has_grown_long` and `a_fetch_recovers_from_a_round_trip_that_grows_while_it_runs` |
 | root-keys-erase-the-signed-roster | fixed | [root-keys-erase-the-signed-roster.md](bugs/root-keys-erase-the-signed-roster.md) | `tests/operator/keys.rs::nodes_with_the_earlier_file_still_follow_a_network_that_has_got_root_keys` |
 | root-keys-silence-the-monitors | fixed | [root-keys-silence-the-monitors.md](bugs/root-keys-silence-the-monitors.md) | `tests/operator/keys.rs::nodes_with_the_earlier_file_still_follow_a_network_that_has_got_root_keys` |
 | roster-change-asks-wrong-provider | fixed | [roster-change-asks-wrong-provider.md](bugs/roster-change-asks-wrong-provider.md) | `crates/provider/tests/together/roster.rs::a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster` |
@@ -1048,6 +1073,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | saved-acceptance-silences-stop | fixed | [saved-acceptance-silences-stop.md](bugs/saved-acceptance-silences-stop.md) | `crates/wallet/tests/trading/quotes.rs::an_acceptance_that_has_ended_a_refusal_counts_in_no_later_run` |
 | saved-snapshot-path-stops-provider | fixed | [saved-snapshot-path-stops-provider.md](bugs/saved-snapshot-path-stops-provider.md) | `tests/operator/init.rs::a_provider_takes_the_snapshot_beside_the_newest_network_file_and_then_needs_neither_folder` |
 | saved-words-restore-another-wallet | fixed | [saved-words-restore-another-wallet.md](bugs/saved-words-restore-another-wallet.md) | `crates/wallet/tests/words.rs::a_layout_that_misleads_never_gives_another_wallet` |
+| scaled-monitors-lose-the-chain | fixed | [scaled-monitors-lose-the-chain.md](bugs/scaled-monitors-lose-the-chain.md) | `lab/model/tests/monitors.rs::a_scaled_monitor_keeps_up_on_a_line_that_has_room_for_its_callers`, and `crates/protocol/tests/rules/monitors.rs::a_large_fleet_leaves_monitors_that_are_behind_alone_until_relays_bring_their_roots`. For the whole case, run `scaled-wake-30` in the model with `scale = 600` and `--nodes 1000 --size full`, which takes 3 minutes |
 | searched-signers-order-falsifies-pending | fixed | [searched-signers-order-falsifies-pending.md](bugs/searched-signers-order-falsifies-pending.md) | `crates/wallet/tests/trading/watching.rs::a_signers_orders_that_only_the_search_found_count_after_a_fork` |
 | second-autostart-drops-the-proxy | fixed | [second-autostart-drops-the-proxy.md](bugs/second-autostart-drops-the-proxy.md) | `tests/operator/installed.rs::a_second_autostart_keeps_the_settings_file_of_the_first` |
 | second-cancel-of-limit-order-does-nothing | fixed | [second-cancel-of-limit-order-does-nothing.md](bugs/second-cancel-of-limit-order-does-nothing.md) | `crates/wallet/tests/trading/cancelling.rs::a_limit_order_whose_cancellations_are_refused_is_cancelled_again_at_a_higher_rate` and `crates/wallet/tests/trading/kinds.rs::cancellations_of_several_offers_keep_every_rule` |
@@ -1080,6 +1106,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | sideways-flips-without-bound | fixed | [sideways-flips-without-bound.md](bugs/sideways-flips-without-bound.md) | `crates/protocol/tests/rules/false_dissents.rs::a_provider_that_backs_two_rival_blocks_by_turns_leaves_a_node_at_their_parent` |
 | signed-ignores-named-order | fixed | [signed-ignores-named-order.md](bugs/signed-ignores-named-order.md) | `crates/wallet/tests/trading/watching.rs::a_placed_orders_psbts_do_not_pass_for_those_of_an_order_that_waits_no_more` |
 | signer-misstates-total-beside-own-offer | fixed | [signer-misstates-total-beside-own-offer.md](bugs/signer-misstates-total-beside-own-offer.md) | `crates/wallet/tests/trading/watching.rs::the_signer_does_not_take_the_wallets_own_offer_for_a_strangers` |
+| signer-omits-void-payment | fixed | [signer-omits-void-payment.md](bugs/signer-omits-void-payment.md) | `crates/wallet/tests/trading/watching.rs::the_signer_says_that_a_payment_which_counts_out_too_many_tokens_detaches_them` |
 | signer-prints-file-names-escapes | fixed | [signer-prints-file-names-escapes.md](bugs/signer-prints-file-names-escapes.md) | `tests/launch/outside_signers.rs::kestrel_signs_on_a_machine_with_no_network` |
 | signer-sent-order-is-called-a-copys | fixed | [signer-sent-order-is-called-a-copys.md](bugs/signer-sent-order-is-called-a-copys.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
 | signer-sent-order-is-half-recorded | fixed | [signer-sent-order-is-half-recorded.md](bugs/signer-sent-order-is-half-recorded.md) | `crates/wallet/tests/trading/watching.rs::an_order_that_its_signer_has_sent_is_recorded_like_any_other` |
@@ -1103,6 +1130,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | slow-full-node-unsyncs-nodes | fixed | [slow-full-node-unsyncs-nodes.md](bugs/slow-full-node-unsyncs-nodes.md) | `crates/protocol/tests/rules/rounds.rs::a_provider_that_holds_nonces_for_its_slow_full_node_keeps_a_node_synced`, `crates/protocol/tests/rules/signing.rs::a_nonce_is_answered_from_the_tip_that_the_full_node_has_now` |
 | slow-heavier-branch-is-never-fetched | fixed | [slow-heavier-branch-is-never-fetched.md](bugs/slow-heavier-branch-is-never-fetched.md) | `crates/protocol/tests/rules/deep_forks.rs::one_provider_proves_a_branch_that_is_lighter_for_thousands_of_blocks` |
 | slow-helper-keeps-a-long-search | fixed | [slow-helper-keeps-a-long-search.md](bugs/slow-helper-keeps-a-long-search.md) | `crates/wallet/tests/trading/figures/unhelpful.rs::a_slow_helper_gives_way_to_a_quick_one` |
+| slow-liar-holds-long-gap | fixed | [slow-liar-holds-long-gap.md](bugs/slow-liar-holds-long-gap.md) | `crates/wallet/tests/trading/figures/monitored.rs::a_liar_that_opens_its_root_slowly_holds_no_total_beside_a_root_of_all_monitors`, `crates/wallet/tests/trading/figures/monitored.rs::a_provider_that_no_monitor_has_timed_holds_no_wake_beside_a_root_of_all_monitors`, `crates/wallet/tests/trading/figures/monitored.rs::all_monitors_hide_nothing_in_a_short_gap_or_beside_a_minority_or_a_prompt_provider` |
 | slow-liar-keeps-clock-offset | fixed | [slow-liar-keeps-clock-offset.md](bugs/slow-liar-keeps-clock-offset.md) | `crates/protocol/tests/rules/age.rs::one_slow_liar_keeps_no_offset_by_which_to_pass_off_an_old_tip_later` |
 | slow-maker-lets-rest-cross | fixed | [slow-maker-lets-rest-cross.md](bugs/slow-maker-lets-rest-cross.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_rest_is_listed_across_a_maker_that_has_missed_a_call` |
 | slow-provider-makes-restore-spin-for-good | fixed | [slow-provider-makes-restore-spin-for-good.md](bugs/slow-provider-makes-restore-spin-for-good.md) | `crates/wallet/tests/trading/figures/costs.rs::a_slow_provider_brings_a_restore_through_any_number_of_older_tables` |
@@ -1115,6 +1143,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | small-rows-hide-crossed-bid | fixed | [small-rows-hide-crossed-bid.md](bugs/small-rows-hide-crossed-bid.md) | `crates/market/tests/market/trading/limit_orders/checks.rs::no_ladder_of_small_bids_hides_a_large_one_from_a_new_ask` |
 | snapshot-after-damage-is-lost | fixed | [snapshot-after-damage-is-lost.md](bugs/snapshot-after-damage-is-lost.md) | `lab/model/tests/model.rs::a_snapshot_that_a_node_calls_complete_after_damage_outlasts_a_crash`, `crates/store/tests/store/damage.rs::a_snapshot_that_the_store_goes_back_to_has_no_unread_damage` |
 | snapshot-fetch-never-ends-on-slow-line | fixed | [snapshot-fetch-never-ends-on-slow-line.md](bugs/snapshot-fetch-never-ends-on-slow-line.md) | `crates/protocol/tests/rules/long_answers.rs::a_fetch_takes_little_more_than_its_line_needs_whatever_the_line_and_the_hosts` |
+| snapshot-holds-quicker-replay | fixed | [snapshot-holds-quicker-replay.md](bugs/snapshot-holds-quicker-replay.md) | `crates/protocol/tests/rules/swarm/catching_up.rs::pieces_from_slow_relays_do_not_keep_a_node_from_asking_a_provider_for_a_block_that_they_lack` |
 | sold-offer-keeps-its-old-place | fixed | [sold-offer-keeps-its-old-place.md](bugs/sold-offer-keeps-its-old-place.md) | `crates/wallet/tests/trading/telling.rs::an_offer_that_has_sold_comes_first_by_trade_and_on_no_other_page` |
 | spaced-heading-skips-unit-check | fixed | [spaced-heading-skips-unit-check.md](bugs/spaced-heading-skips-unit-check.md) | `crates/wallet/tests/trading/batches.rs::a_heading_whose_columns_only_spaces_part_is_checked_for_its_unit` |
 | spare-snapshot-revives-false-ledger | fixed | [spare-snapshot-revives-false-ledger.md](bugs/spare-snapshot-revives-false-ledger.md) | `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_true_release_does_not_bring_back_the_false_ledger_that_it_overtook`, `crates/provider/tests/together/release/corrections.rs::a_fork_below_a_release_takes_a_node_back_to_the_true_ledger_that_it_overtook`, `crates/store/tests/store/false_release.rs::a_ledger_that_a_later_release_has_overtaken_never_passes_for_that_release`, `crates/provider/tests/together/release/corrections.rs::a_signed_release_at_any_block_corrects_providers_and_nodes` |
@@ -1194,11 +1223,13 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | tied-digests-force-a-replay | fixed | [tied-digests-force-a-replay.md](bugs/tied-digests-force-a-replay.md) | `crates/provider/tests/together/release/signatures.rs::one_provider_with_other_entries_makes_no_node_replay_the_history` |
 | tight-coin-preview-promises-all-lots | fixed | [tight-coin-preview-promises-all-lots.md](bugs/tight-coin-preview-promises-all-lots.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_sale_lists_all_the_lots_of_its_preview_or_both_are_refused` |
 | tight-coin-strands-limit-bid | fixed | [tight-coin-strands-limit-bid.md](bugs/tight-coin-strands-limit-bid.md) | `crates/market/tests/market/trading/limit_orders/resting.rs::a_purchase_for_nearly_all_of_the_coin_bids_for_what_it_can_still_pay` |
+| timed-out-call-is-not-withdrawn | fixed | [timed-out-call-is-not-withdrawn.md](bugs/timed-out-call-is-not-withdrawn.md) | `crates/protocol/tests/rules/long_answers.rs::a_call_that_times_out_before_its_first_part_is_withdrawn` |
 | timed-unlock-never-ends | fixed | [timed-unlock-never-ends.md](bugs/timed-unlock-never-ends.md) | `crates/provider/tests/together/keys.rs::nothing_is_signed_once_an_unlocking_has_run_out_although_no_timer_has_fired` |
 | title-cancels-columns-unit | fixed | [title-cancels-columns-unit.md](bugs/title-cancels-columns-unit.md) | `crates/wallet/tests/trading/batches.rs::no_part_of_a_heading_hides_the_unit_that_another_names` |
 | title-outranks-amounts-in-kst | fixed | [title-outranks-amounts-in-kst.md](bugs/title-outranks-amounts-in-kst.md) | `crates/wallet/tests/trading/batches.rs::no_part_of_a_heading_hides_the_unit_that_another_names` |
 | token-bearer-evicted | fixed | [token-bearer-evicted.md](bugs/token-bearer-evicted.md) | `tests/market/limits.rs::a_client_that_sent_its_token_to_an_open_route_outlasts_strangers` |
 | token-issued-twice-after-reorg | fixed | [token-issued-twice-after-reorg.md](bugs/token-issued-twice-after-reorg.md) | `tests/launch/issue.rs::no_second_genesis_is_signed_while_the_deposit_of_the_first_is_out_of_the_chain` |
+| token-ratchets-cancellation-past-daily-fees | fixed | [token-ratchets-cancellation-past-daily-fees.md](bugs/token-ratchets-cancellation-past-daily-fees.md) | `crates/wallet/tests/trading/endings.rs::a_refused_cancellation_does_not_raise_what_its_offer_can_cost_anyhow` |
 | token-replaced-on-full-disk | fixed | [token-replaced-on-full-disk.md](bugs/token-replaced-on-full-disk.md) | `tests/operator/full_disk.rs::an_exposed_token_is_replaced_and_commands_work_although_no_new_one_can_be_saved` |
 | total-before-search-misses-far-tokens | fixed | [total-before-search-misses-far-tokens.md](bugs/total-before-search-misses-far-tokens.md) | `crates/wallet/tests/trading/reach.rs::payments_that_run_on_past_the_ring_count_only_inside_it_and_can_all_be_moved_in`, since [only the rings count](counted-keys.md#only-the-rings-count) now |
 | total-waits-for-unnamed-provider | fixed | [total-waits-for-unnamed-provider.md](bugs/total-waits-for-unnamed-provider.md) | `crates/wallet/tests/trading/figures/totals.rs::a_provider_that_is_reported_behind_is_awaited_for_its_own_blocks_and_no_others` |
@@ -1261,6 +1292,7 @@ The index of every known bug: 17 open, 14 fixed in part, 27 no fix possible, 17 
 | unsigned-orders-share-change-address | fixed | [unsigned-orders-share-change-address.md](bugs/unsigned-orders-share-change-address.md) | `crates/wallet/tests/trading/watching.rs::orders_that_wait_together_have_their_own_change_addresses` |
 | unspendable-offers-block-purchases | fixed | [unspendable-offers-block-purchases.md](bugs/unspendable-offers-block-purchases.md) | `crates/provider/tests/together/offers.rs::an_offer_that_misstates_its_outputs_value_is_in_no_shortlist` |
 | unsynced-birth-misses-deposit | fixed | [unsynced-birth-misses-deposit.md](bugs/unsynced-birth-misses-deposit.md) | `crates/wallet/tests/trading/figures/totals.rs::a_wallet_finds_a_deposit_that_a_deep_fork_mines_below_its_birth_before_its_first_sync` |
+| unsynced-ladder-cannot-back-off | fixed | [unsynced-ladder-cannot-back-off.md](bugs/unsynced-ladder-cannot-back-off.md) | `crates/wallet/tests/trading/ladders.rs::an_unsynced_ladder_backs_off_though_its_rungs_change_their_order_or_number` |
 | unsynced-maker-cannot-raise-its-ask | fixed | [unsynced-maker-cannot-raise-its-ask.md](bugs/unsynced-maker-cannot-raise-its-ask.md) | `crates/wallet/tests/trading/unsynced.rs::an_unsynced_maker_may_only_back_off` |
 | untied-swap-overfills-order | fixed | [untied-swap-overfills-order.md](bugs/untied-swap-overfills-order.md) | `crates/market/tests/market/trading/losers.rs::no_live_swap_follows_a_replacement_without_spending_its_change` |
 | unwaiting-order-replaces-lost-one | fixed | [unwaiting-order-replaces-lost-one.md](bugs/unwaiting-order-replaces-lost-one.md) | `crates/wallet/tests/trading/sparing.rs::no_kind_of_order_replaces_a_payment_that_another_copy_has_made_since_its_preview`, and the others in that file |

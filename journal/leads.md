@@ -145,8 +145,6 @@ None of these has a test yet.
 
 Ids such as W47 are those of the testers' list of promises.
 
-- Liars can stretch a dispute past one deadline (C32). The node sends its nonce only to the bystander that it heard last (`ProofGuard::review`). If that one ignores it, the 10 s can start again.
-- By reading, one liar can show *mined* ancestors for any refused swap (`Wallet::trace` takes every true ancestor). Each time, up to 8, the search goes back 1,400 blocks, and orders get `rescanning` (C50).
 - For up to 30 s after a fill dies with its taker's parent, the maker offers that fill's change. The next taker gets `no_match` ("the maker's coins are spent"), and its book lacked the quote for over 20 s.
 - Not traced: M16 "an open quote is listed" (seeds 81002 and 81003), W47's lag of over 8 tips (81002), and M11 in a wallet that was still restoring (81004).
 - No time for: proofs beside a release snapshot or a pruned provider, disk faults while a node goes back below its proofs, and a shorter, heavier fork into proven blocks.
@@ -155,43 +153,27 @@ Ids such as W47 are those of the testers' list of promises.
 - Above 100 units, `buy --rest --yes` is refused as underpaying even if it would only post a free live bid.
 - In a real spike, the call that api.md gives for `stuck` gets `changed` whenever the dropped item has a later child, since it needs `agreed.stops`.
 - A restore from words, after the tokens have left, reads a deposit that came inside a purchase of the wallet's offer as a `sell` with no amount or claim. That blocks the tax export even with `--claims`.
-- `pending` against the items (71010, 9102): the checker leaves out `signed` offers. An offer that has taken the coin of a once refused purchase outranks it, and if providers with differing mempools accept both, the purchase is `pending` with no refusal and in no balance (history/view/settle.rs, `own_footing`). Taking one's own offer is not the cause, as it is refused.
-- If no provider answers the check at an offer's end, the node sends the ending, which can outbid a purchase that came in time (trading/unspent.rs, `poll_majority`; M62).
 - A full book drops dormant listings first, so a fork does not bring back an absent seller's offer (M30).
-- A provider with no estimate is left out of the median, so on a quiet chain one liar sets the rate to 100 and makes `underpays` true.
-- The signer warns of detaching only in a purchase or a plain spend. A lying node can also void a plain payment by overstating the change, which detaches the tokens.
 - T8/W46: in a watch-only copy, a limit order that had read `cancelled` became `reorged`, and gained two parts that another copy had signed.
 - W47: a deposit whose ancestor, three transactions up, was replaced still read `reorged` 15 blocks later.
 - W25: after a fork, a copy's own sale had a null `fee` for a moment, beside a coin leg that leaves the fee out. It may be the checker.
 - W10: one balance took 3 s, on busy cores.
-- A node whose own replay refutes a release (O36) saves no verdict. If it loses that table, or a fork takes it below the release's height, the next start probably uses the false release. It also seems to keep that release's pin of the index.
-- After a revocation, the news and `prices.candles` probably keep what the false ledger gave, as the feed does.
 - `rescan --more-keys` in a copy that has replayed another copy's migration has the cause of opened-standby-proves-swept-deposit-empty. That may be the certainty lead "a migration that is counted twice".
-- The tokens lead "own transaction reads as a `buy` that claims 950": `likely_on` (facts/amounts.rs) takes a remainder on a coin-change key for 0 if its transaction spends an own output. A stranger who takes an offer and puts the remainder on the price's output fits that.
 - A node with no `news-seen.cursor` dates notices by their order, so it omits today's failure or end of an item that is over a week old.
 - Going back to the *original* folder after its copy was used (`mv data old; cp -a old data`, and later the reverse) goes unnoticed, as the hard-link clone does.
 - A market order that two copies race can list more than 8 fills when it is repeated. Its sums are right, but the audit's `fills_add_up` then fails, so `twins` can fail by chance.
-- `busy` is answered before a key is looked up, when 256 market orders are at work.
-- A key that is repeated at a higher fee in a restore from words still evicts the lost copy's later payments.
 - A restored desk with 20,000 deposits answers in 0.40 s, and the original in 0.05 s. Its exports and feed prove each row with a reader of their own.
 - A wallet that is restored from words knows no ends, so its `remake` makes an offer with none.
 - A step back still gives a `reorganisation` event and `reorged` rows. A payment from other software with several inputs, in a swap's shape, is still charted.
 - A copy with too few deposit addresses can't tell a sweep that has no input which it knows. A restored desk that never swept exports without its unswept deposits.
-- `credit.py` keeps a revoked amount if the new row's is null. A label that changes sends no row.
-- The flooded monitor that called honest providers `unproved` was neither reproduced nor ruled out. Its suspected cause is fixed.
-- One liar can still hold a total for up to 121 s, against a target of 10. Junk on calls that are already open is still received.
-- A dead responder or signer stops the node, probably with exit code 0, which a service manager may not restart.
+- A label that changes sends no row.
 - A disk image that is put back revives revoked tokens, as did a clone of hard links once. On Windows, a hung hook's children survive it, and a node in the foreground keeps the passphrase's variables.
 - A mirror that keeps a marker of 0.5.0 may give the error of two journals after a change of passphrase.
-- A host without root keys that carries a delegation with a new release key also sends the old key's notice, so nodes with the new file would refuse both.
 - `roster drop` does not say when it leaves no provider to spare for a certificate.
-- The page: a paused limit order's advice was reported to name the wrong cause and a missing button, which was not reproduced. A warning past the newest 50 notices is cleared unread. A phone's preview does not check the day's fees.
-- A stranger's dust to a restored trader's change address should bar its exports until `deposits open 1`.
+- The page: a paused limit order's advice was reported to name the wrong cause and a missing button, which was not reproduced. A phone's preview does not check the day's fees.
 - One pruned or dead provider may leave a payload's empty remainder null for good. A stuck provider's wait ignores the monitors' root.
-- A replacement that names over 64 rivals loses the guard against evicting another copy's payment.
-- A cancellation that the node makes or renews by itself is not weighed against a token's daily fees. A revoked token's limit order works on for the rest of its hour, within those fees.
-- A token past its daily fees can probably renew a quote for ever, by backing off one unit each time.
-- A ladder with one added rung seems to lose the warning of a far price for its best rung. A top-up is weighed against the book for the added amount only.
+- A revoked token's limit order works on for the rest of its hour, within those fees.
+- A ladder's top-up is weighed against the book for the added amount only.
 - A bump with a one-order unlock, or near the end of an order's hour, may promise new lots that can't be signed.
 - With two of three providers lacking their full nodes, the total stayed one block behind for 150 s. The quorum explains that, but "Short gaps" in the search's spec says that the wallet reads such a block itself.
 
@@ -199,8 +181,6 @@ Ids such as W47 are those of the testers' list of promises.
 
 Totals and offers:
 
-- With two providers stopped and two hung, a wallet's search sometimes stood still for about 39 s, and `found` with it. It came mostly with 22 new blocks just after a monitor had returned, and was seen once on `70e2a9fb` too. Single waits of 33 to 45 s followed a provider's pruning or hang.
-- No tester has played a lying monitor, replayed roots, or the feed and exports beside liars since the sure block's second step.
 - A provider that starts after an offer's end, without its ending, can vouch for it for about a second. A restarted provider is sent every listed ending by each of the others, which was not measured with a full book.
 - An earlier copy that `cp` writes into the old files, after a crash in a change of passphrase, can still be deleted. Its seed stays under the new passphrase.
 - Without monitors, a restored wallet whose total a newcomer holds says "rescanning, block 0" of its exports.
@@ -214,11 +194,10 @@ Lines:
 - On a slow line, up to 20 blocks come in a random order, so the ledger stands still until nearly all are here.
 - The model books the processor while a message crosses the line, so its slow-line nodes seem short of processor time. It plays neither TCP's time-out of 1 s nor QUIC's smaller window.
 - On a fast line, a provider's word that is over a second late still makes every wallet in use ask for the whole block.
-- An honest answer of over four times the caller's guess can be taken for late on a thin line, and fetched twice. A monitor's 45 s for an opening run on while its own line is full.
+- An honest answer of over four times the caller's guess can be taken for late on a thin line, and fetched twice.
 - A slow line that drops packets and has no queue still turns to TCP for 2 minutes. A throttle on UDP's uplink alone is no longer noticed.
 - With a round trip of 1.2 s a new node syncs in 48 to 60 s, against 37 to 43 before the budget, and one of eight carried 48 MB for a snapshot of 12.7.
-- When all relays slowed late in a catch-up, it took 55 s against 17 to 42, in one run. A call that times out before its first part sends no `Withdraw`.
-- TCP's time-out of 1 s has no test in CI, and was not tried on longer round trips.
+- When all relays slowed late in a catch-up, it took 55 s against 17 to 42, in one run.
 
 Wakes and crowds:
 
@@ -232,5 +211,27 @@ Wakes and crowds:
 Checks:
 
 - `trading-unsaved-cancellation.patch` now ends `cancel-crashes` with "the history has no item", before any verdict, so the full `planted-faults.sh` would call it missed. It was not tried on an older commit.
-- The audit's `restarts_keep_the_newest_snapshot` failed once in 114 checks. The player had damaged a table just after a start, and `_is_owed` excuses only earlier damage.
-- Two changed tests have had no second reader: `history_leaves_a_providers_line_to_a_crowd_but_for_a_tenth` now counts five bundles begun and four whole, and `new_providers_that_are_pruned_leave_no_gap_in_blocks_that_were_whole` expects an older total.
+
+## Since headers travel in parts
+
+Money and answers:
+
+- A quote that was cancelled and withdrawn came back into every book for 44 s (M20, load 91003). A fork had removed the coin under its sheet while the maker was down, and that coin was mined again. No taker tried it.
+- During the search after `deposits open`, only `incomplete_from` ignores the earlier search's height. By reading, a spent token deposit may read as a proved 0 until that search ends.
+- A reader of the news, or an `on_event` program, that was told a revoked release's amount hears of no correction.
+- `report_findings` names providers by the node's roster, which may differ from the search's for an instant. A conviction could then land on another provider.
+- A crash between making a new journal marker and voiding the old one may let a backup of hard links pass as the original.
+- Three change outputs shared a key within 4 s (W34, load 91003).
+- By reading, a locked wallet can back off one quote but not a ladder, and an owner's bump of a token's lot may promise new lots that the daily fees then block.
+- An order of 8 lots was refused for its unmined ancestors after six such orders, although confirmed outputs should have been free.
+
+Waits:
+
+- Once, at a load of 300, a trader in `traders_on_a_machine_that_dies_are_held_to_what_they_acknowledged` never gave both balances at the tip. It had lost power twice, beside a liar and with no monitors, and its logs are lost. A provider that lapses over a short gap may hold the total until the next block.
+- One liar can hold a total for [a minute or two](bugs/slow-liar-holds-long-gap.md), against a target of 10 s. Junk on calls that are already open is still received.
+- A monitor that has just started voids the others' reports of an outage for 45 s, so a short gap on a metered line still waits.
+- The stall of 39 s and the flooded monitor have fixed causes that fit, but their first runs were not repeated.
+- On shared links with 20% loss, a full block is [a fifth slower than in 0.7.0](large-checks.md), and QUIC's window is not the cause.
+- `provider check` blames the router when the running provider speaks wire 8.
+
+Not tried by any tester: a book past its slots, a lying maker, false proofs, liars beside a release's pin, relays' bundles from before a proven run, and upgrades from 0.2.0 and 0.3.0 since the wire became 9.

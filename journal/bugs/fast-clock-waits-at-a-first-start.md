@@ -1,6 +1,6 @@
 # fast-clock-waits-at-a-first-start: a node whose clock was far ahead was unsynced until its owner acted
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/protocol/tests/rules/monitors.rs::a_node_whose_clock_is_an_hour_fast_syncs_by_itself_beside_providers_and_monitors_that_agree`, `crates/protocol/tests/rules/monitors.rs::trailing_providers_set_no_clock_back_beside_one_monitor_or_against_the_third`, `crates/protocol/tests/rules/age.rs::a_fast_clock_is_cured_at_once_by_its_owner_or_by_being_set`
 - **Found by:** a model that fixed the rest of the bug
 
