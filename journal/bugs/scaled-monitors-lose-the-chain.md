@@ -13,5 +13,6 @@ With those 136 kbit/s added back, the same build takes 49, 81 and 70 s with seed
 
 **Fix.** The model weighs only a monitor's callers, as real runs do. The connections that the monitor has dialled, and its own datagrams, count once. That eases every scaled test in the model.
 In a network that takes turns, a waiting wallet asks again only after 2 minutes while it knows of no two monitors with a root within 2 blocks of its target. Relays bring such roots, which ends that pause.
+With both changes and seed 1, the wake's p99 is 50 s, and the fleet asks 12 million times for reports in place of 29 million. The two were not measured apart, and seeds 2 and 3 were not run again.
 
 **Cost.** If the monitors were behind or did not answer, and all of a wallet's relays then withhold their roots, the wallet can wait 2 minutes in place of 12 to 30 s. Their word against a provider's root can come as much later.
