@@ -94,5 +94,6 @@ The model can't show this bug. It books a node's processor from the moment at wh
 - Peers that together send 112 kbit/s can pass for a line of that rate. With seven such relays of eight, a catch-up on 256 kbit/s took 1.7 times its line's time. Beside a quick line the honest relay exposes them at once.
 - A first burst is sized for 2 Mbit/s, and a bundle of unknown length counts as a mean one.
 - Up to 20 blocks come as slices in a random order, so on a slow line the ledger does not move until nearly all are here.
+- Headers are fetched outside the budget, with hedges of their own.
 - Stripes are asked of every relay however slow the line is. They are needed anyway, but make eight flows where two would do.
 - The budget sees messages, and not packets. Traffic of others on the line shows only as a lower rate.

@@ -21,12 +21,6 @@ Handshakes fill a slow line before any message has come. So when three in a row 
 One request takes at most a quarter of that room, and each urgency may always have one on its way. A callee is never asked for more than it has been sending in two seconds, or 8 KB.
 On a line whose least round trip is over a third of a second, three round trips take the place of each of these seconds. The node's handshakes show that round trip.
 
-A round trip can grow later. So when four requests in a row have waited for two thirds of that time, the node *sounds* the line. It pauses all but prompt calls until nothing is on its way, and asks each callee for one more byte.
-
-- The second answer gives the round trip, or the first if there are only two callees. The pause and the wait take at most 3 s each, and a sounding that fails is not tried for 30 s.
-- The result sizes only the calls' room. It is dropped unless the rate rises by half, or when three handshakes in a row take under half as long.
-- The node sounds again only after the rate has halved.
-
 Each call has its own clock, which stands still while the call waits for room. A full line stops it too, for as long as a quarter of a fair share would need for 32 KB.
 
 - A call is *late* once its callee is behind by the patience that the service has named. The callee must keep up with 125 KB a second, or with a quarter of a fair share of the line if that is less. The service is told once, and may ask another host. The call stays open. It takes up no room while it is late, or 2 s behind.
@@ -34,15 +28,6 @@ Each call has its own clock, which stands still while the call waits for room. A
 
 Bytes that the callee owed for earlier calls count as progress too. Bytes beyond four times the length that the service expected buy only twice the time that the line needs for them, and don't keep a call from being late.
 A service withdraws its other calls at the first good answer.
-
-## Headers
-
-A node asks one peer for a block's headers, or two providers if it lacks up to 32.
-
-- If the peer is late, the node asks one more, or three if nothing has come. A full line does not delay that for up to 32 headers. With 2,000 in hand, the node waits until the peer fails.
-- Such a second copy asks for only 320 headers at first. What a late peer has brought is kept, and the next peer goes on from there.
-- Parts are checked as they come if they follow the heaviest branch. Others keep no further peer from being asked.
-- A peer *fails* once it is 5 s behind a quarter of a fair share. A full line excuses it as it does for blocks. A provider has then withheld the header.
 
 ## What a host sends first
 
@@ -239,7 +224,7 @@ If it fails or is a second late, the next is asked too, and then one more each t
 
 ## How a scaled fleet differs from a real one
 
-A scaled fleet is harder on providers than a real one in two ways: one reply of 12 KB holds up other callers for a second, and in the model the monitors' calls weigh as much as a node's on a provider's line. It is easier in two others:
+A scaled fleet is harder on providers than a real one in two ways: one reply of 12 KB holds up other callers for a second, and the monitors' calls weigh as much as a node's. At `scale = 600` those nearly fill a monitor's line, and it can [lose the chain](bugs/scaled-monitors-lose-the-chain.md). It is easier in two others:
 
 - Up to a third of its nodes are a provider's members, against one in a thousand. So blocks and statements cross fewer relays, and fewer nodes fall back on a provider.
 - A responder queues at least 12 answers. That is 400 ms of a scaled line, where a real one sheds a burst after 100 ms.

@@ -8,7 +8,7 @@ No release had it. This is the rest of [long-round-trip-collapses-calls](long-ro
 
 **Cause.** The budget kept the least handshake ever, until the node moved to another line. One near peer among far ones did the same.
 
-**Fix.** Calls that wait long [sound the line](../tuning.md#calls): they let it run empty, and time one byte from each callee. No single callee decides the result. It changes no peer's deadline, and is dropped unless it brings more speed.
+**Fix.** Calls that wait long [sound the line](../../docs/spec/swarm.md#calls): they let it run empty, and time one byte from each callee. No single callee decides the result. It changes no peer's deadline, and is dropped unless it brings more speed.
 
 The test's fetch took 758 s without the fix, and takes under 60 with it. The tester's real runs were not repeated.
 A round trip that grows in the middle of a fetch on 10 Mbit/s did not collapse the calls in that test's world, so `a_fetch_recovers_from_a_round_trip_that_grows_while_it_runs` passes without the fix too. There, 52 MB take 104 s in place of 123 at 2 s, but 65 in place of 61 at 1.2 s.

@@ -20,11 +20,6 @@ pub const MAX_MESSAGE_BYTES: usize = 4_800_000;
 pub const MAX_DISSENTS: usize = 4;
 /// Headers in one `Headers`.
 pub const MAX_HEADERS: usize = 2_000;
-/// A longer batch travels in parts of this many, and each header takes so many bytes.
-pub const PART_HEADERS: usize = 80;
-pub(crate) const LINKED_HEADER_BYTES: usize = 49;
-/// A second copy of a batch is asked for only so far at first.
-pub const COPY_HEADERS: usize = 4 * PART_HEADERS;
 /// Headers in one `Tip`.
 pub const MAX_TIP_HEADERS: usize = 16;
 /// Blocks in one locator.
@@ -363,8 +358,6 @@ pub(crate) const HEADERS_TIMEOUT: Duration = secs(5);
 /// The same for a provider's full node. The reply takes three calls, and one that took longer than
 /// `SOURCE_SILENCE` would close the link anyway.
 pub(crate) const SOURCE_HEADERS_TIMEOUT: Duration = SOURCE_SILENCE.saturating_mul(4);
-/// Peers that are asked for headers at once, when those before them have sent nothing.
-pub(crate) const HEADER_HEDGES: usize = 3;
 /// After this much silence, the same thing is asked of another peer.
 pub(crate) const HEDGE_AFTER: Duration = ms(400);
 /// Ledger jobs queued at once. With `SHOWN_DEPTH` it stays within the views that a store keeps.

@@ -366,7 +366,6 @@ impl Machine {
             // Requests bound these, and a fast line may carry any number.
             Message::Bundle { .. } | Message::GetBundle { .. } | Message::RunPart { .. } => 0,
             Message::AnswerPart { bytes, .. } => u32::from(bytes.len() < ANSWER_PART_BYTES),
-            Message::HeadersPart { .. } => u32::from(!peer.headers.awaits_parts()),
             // It may cost the host a new seating of its members, and a provider a call.
             Message::Profile(_) => PROFILE_COST,
             Message::Ping { .. } => PING_COST,
@@ -418,15 +417,11 @@ impl Machine {
                 self.follow(|it, cx| it.on_tip(cx, id, tip, &headers));
                 self.on_new_blocks(id, tip, headers.len());
             }
-            Message::GetHeaders { want, locator, most } => {
-                self.follow(|it, cx| it.on_get_headers(cx, id, want, locator, most))
+            Message::GetHeaders { want, locator } => {
+                self.follow(|it, cx| it.on_get_headers(cx, id, want, locator))
             }
             Message::Headers { parent, headers } => {
                 self.follow(|it, cx| it.on_headers(cx, id, parent, &headers))
-            }
-            Message::HeadersPart { parent, length, offset, headers } => {
-                let place = (length.into(), offset.into());
-                self.follow(|it, cx| it.on_part(cx, id, parent, place, headers))
             }
             Message::Statements(statements) => self.on_statements(id, statements),
             Message::GetFalseDissents(provider) => self.on_get_false_dissents(id, provider),

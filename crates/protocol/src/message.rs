@@ -34,11 +34,10 @@ pub enum Message {
         tip: BlockId,
         headers: Vec<Header>,
     },
-    /// Asks for so many headers towards `want`, after the first block of `locator` that is on its branch.
+    /// Asks for the headers towards `want`, after the first block of `locator` that is on its branch.
     GetHeaders {
         want: BlockId,
         locator: Vec<BlockId>,
-        most: u16,
     },
     /// Children of `parent`, oldest first. Empty if the sender can't help.
     Headers {
@@ -249,15 +248,6 @@ pub enum Message {
     /// The sender wants no more of this call's answer.
     Withdraw {
         call: u64,
-    },
-
-    /// Those from `offset` of a batch of so many children of `parent`. Parts come in order, in place of `Headers`.
-    HeadersPart {
-        parent: BlockId,
-        length: u16,
-        offset: u16,
-        #[serde(with = "crate::linked_headers")]
-        headers: Vec<Header>,
     },
 
     /// A message of a later release, which is skipped. New messages go just above this one.

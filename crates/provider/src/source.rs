@@ -172,7 +172,7 @@ fn answer(
     warning: &Once,
 ) -> Result<Option<Message>, RpcError> {
     Ok(match request {
-        Message::GetHeaders { want, locator, .. } => {
+        Message::GetHeaders { want, locator } => {
             let (parent, headers) = base
                 .headers_after(&locator, want.height, MAX_HEADERS)?
                 .unwrap_or((want, Vec::new()));

@@ -65,7 +65,7 @@ impl Honest {
             Message::Ping { .. } if who == Target::Source => {
                 [self.news(who), vec![Message::Pong { arrived_us: 0 }]].concat()
             }
-            Message::GetHeaders { want, locator, .. } => {
+            Message::GetHeaders { want, locator } => {
                 let chain = &FIXTURE.find(want).unwrap_or(self.tip).chain;
                 let parent = locator
                     .into_iter()
@@ -115,7 +115,7 @@ impl Honest {
         let mut samples = vec![
             Message::Hello(Box::new(hello)),
             Message::Subscribe(Feed::Everything),
-            Message::GetHeaders { want: block, locator: vec![FIXTURE.genesis.block], most: 2_000 },
+            Message::GetHeaders { want: block, locator: vec![FIXTURE.genesis.block] },
             Message::GetBundle { block, waited_ms: 0 },
             Message::GetSlices {
                 block,
@@ -157,7 +157,6 @@ impl Honest {
             Message::AnswerPart { call: 0, length: 9_000, offset: 0, bytes: body.clone() },
             Message::More { call: 0, up_to: 9_000 },
             Message::Withdraw { call: 0 },
-            Message::HeadersPart { parent: block, length: 0, offset: 0, headers: Vec::new() },
             Message::Answer { call: 0, body: Some(body.clone()) },
             Message::Tell { service: Service::Market, body },
         ];

@@ -25,7 +25,7 @@ pub fn message(plot: &Plot, tip: BlockId, count: u64, unix_ms: u64) -> Message {
         2 => Message::Tip { tip: unknown, headers: Vec::new() },
         3 => Message::Have { block: unknown, slices: SliceSet::first(usize::from(noise[1])) },
         4 => Message::GetBundle { block: tip, waited_ms: 0 },
-        5 => Message::GetHeaders { want: tip, locator: vec![unknown; 16], most: 2_000 },
+        5 => Message::GetHeaders { want: tip, locator: vec![unknown; 16] },
         6 => Message::GetPeers,
         // Port 0 takes no connections, so a victim that believes this dials nobody.
         7 => Message::Peers(vec![SocketAddr::from(([127, 0, 0, 1], 0))]),

@@ -23,7 +23,7 @@ pub fn announcement(tip: &Chain) -> Message {
 /// The answer to a request, and how long it takes.
 pub fn answer(request: Message, tip: &Chain, catalogue: &Catalogue) -> Option<(Message, Nanos)> {
     Some(match request {
-        Message::GetHeaders { want, locator, .. } => {
+        Message::GetHeaders { want, locator } => {
             let branch = catalogue.get(want).map_or(tip, |mined| &mined.chain);
             let (parent, headers) =
                 headers_after(branch, &locator, MAX_HEADERS).unwrap_or((want, Vec::new()));

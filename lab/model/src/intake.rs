@@ -43,9 +43,7 @@ impl Intake {
         let purpose = match packet {
             Packet::Data { message, .. } => match message {
                 RunPart { .. } | Bundle { .. } | Outline { .. } | Slice { .. } => Purpose::Unused,
-                Headers { .. } | HeadersPart { .. } | Tip { .. } | Advance { .. } => {
-                    Purpose::Headers
-                }
+                Headers { .. } | Tip { .. } | Advance { .. } => Purpose::Headers,
                 Statements(_) => Purpose::Statements,
                 Answer { .. } | AnswerPart { .. } => Purpose::Lookups,
                 _ => Purpose::Other,

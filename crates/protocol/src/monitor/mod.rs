@@ -26,8 +26,8 @@ pub use self::report::*;
 pub use self::roots::SignedRoot;
 pub(crate) use self::roots::{Roots, rank};
 use crate::limits::{
-    KEPT_MONITORS_ROOTS, MAX_HEADERS, MAX_LOCATOR, MAX_MONITORS, REPORTED_HEADER_EFFORT,
-    SIGNATURE_EFFORT, SILENCE, SOUNDING_INTERVAL,
+    KEPT_MONITORS_ROOTS, MAX_LOCATOR, MAX_MONITORS, REPORTED_HEADER_EFFORT, SIGNATURE_EFFORT,
+    SILENCE, SOUNDING_INTERVAL,
 };
 use crate::net::peer::{Errand, Phase};
 use crate::net::sendings::Purpose;
@@ -242,11 +242,9 @@ impl Machine {
                     && self.effort.take(now, peer, SIGNATURE_EFFORT) =>
             {
                 let Some(report) = self.outage_report(nonce) else { return };
-                let proof = headers_after(self.tree.heaviest(), &locator, MAX_HEADERS).filter(
-                    |(_, headers)| {
-                        self.effort.take(now, peer, REPORTED_HEADER_EFFORT * headers.len() as u32)
-                    },
-                );
+                let proof = headers_after(self.tree.heaviest(), &locator).filter(|(_, headers)| {
+                    self.effort.take(now, peer, REPORTED_HEADER_EFFORT * headers.len() as u32)
+                });
                 let (parent, headers) = proof.unwrap_or((report.heaviest, Vec::new()));
                 let report = OutageReport { parent, headers, ..report };
                 let signed = report.sign(&self.rules, &monitor.key);

@@ -6,17 +6,15 @@ use std::time::Duration;
 use kestrel_chain::{BlockId, Chain, Checkpoint, Header, MAX_FUTURE_S};
 use rand::Rng;
 
-use super::batch::{Arriving, Open, Request};
 use super::landmarks::{Landmarks, Progress, Search};
 use super::presync::Presync;
 use super::tree::{Tree, headers_after};
 use crate::check::roster::Roster;
 use crate::limits::{
-    COPY_HEADERS, FAR_BEHIND_BLOCKS, HEADER_HEDGES, HEADER_READ_EFFORT, HEADERS_BEHIND,
-    HEDGE_AFTER, LINKED_HEADER_BYTES, MAX_HEADERS, MAX_LOCATOR, MAX_TIP_HEADERS, PART_HEADERS,
-    PROOF_OF_WORK_EFFORT, WANTED_PER_PEER,
+    FAR_BEHIND_BLOCKS, HEADER_READ_EFFORT, HEADERS_BEHIND, HEADERS_TIMEOUT, HEDGE_AFTER,
+    MAX_HEADERS, MAX_LOCATOR, MAX_TIP_HEADERS, PROOF_OF_WORK_EFFORT, SOURCE_HEADERS_TIMEOUT,
+    WANTED_PER_PEER,
 };
-use crate::net::budget::{Budget, Class};
 use crate::net::effort::Effort;
 use crate::net::peers::Peers;
 use crate::outbox::Outbox;
@@ -36,10 +34,7 @@ pub(crate) struct PeerHeaders {
     pub is_echo: bool,
     /// Blocks that it named and that this node has no header for, newest naming last.
     wanted: Vec<BlockId>,
-    request: Option<Box<Request>>,
-    arriving: Option<Box<Arriving>>,
-    /// How many more parts are read, so that one which is repeated buys no time.
-    parts_left: u8,
+    request: Option<(BlockId, Duration)>,
     /// The last request was made with no room for more headers, to learn whether its branch is a rival.
     is_probed: bool,
     /// The block of a request that has timed out, and may still be answered once.
@@ -55,29 +50,6 @@ pub(crate) struct PeerHeaders {
 impl PeerHeaders {
     pub fn is_busy(&self) -> bool {
         !self.wanted.is_empty() || self.request.is_some() || self.reading
-    }
-
-    pub fn awaits_parts(&self) -> bool {
-        self.parts_left > 0 && (self.request.is_some() || self.overdue.is_some())
-    }
-
-    fn checked(&self) -> Option<&Chain> {
-        self.arriving.as_ref()?.checked.as_ref()
-    }
-
-    /// With a batch in hand the ledger is not waiting, so a late peer keeps the next until it fails.
-    fn open(&self, request: Request, budget: &Budget, has_batch: bool, tree: &Tree) -> Open {
-        let leading = self.checked().filter(|it| it.work() > tree.heaviest().work());
-        Open {
-            request,
-            holds_until: match has_batch {
-                true => request.fails_at(budget, false),
-                false => request.late_at(budget, self.checked().is_some()),
-            },
-            has_begun: self.checked().is_some(),
-            leads_to: leading.cloned(),
-            goes_on: self.reached.is_some(),
-        }
     }
 }
 
@@ -131,8 +103,6 @@ pub(crate) enum HeaderEvent {
 #[derive(Default)]
 pub(crate) struct HeaderSync {
     presync: Presync,
-    /// The heaviest header that has been checked in a part, until the tree has as much.
-    furthest: Option<Chain>,
     events: VecDeque<HeaderEvent>,
     alarm: Alarm,
 }
@@ -150,15 +120,6 @@ impl HeaderSync {
     /// What has been weighed is kept by the providers' places.
     pub fn forget_providers(&mut self) {
         self.presync = Presync::default();
-    }
-
-    /// No branch may go on from headers that the tree has dropped.
-    pub fn on_tree_reset(&mut self, peers: &mut Peers) {
-        self.furthest = None;
-        for peer in peers.values_mut() {
-            peer.headers.reached = None;
-            peer.headers.arriving.iter_mut().for_each(|batch| batch.checked = None);
-        }
     }
 
     /// Another peer may now have to be asked for what this one owed.
@@ -250,75 +211,6 @@ impl HeaderSync {
         }
     }
 
-    /// The tree takes a batch only whole, since blocks that were fetched for its first part would hold up the rest.
-    pub fn on_part(
-        &mut self,
-        cx: &mut Context,
-        id: PeerId,
-        parent: BlockId,
-        (length, offset): (usize, usize),
-        headers: Vec<Header>,
-    ) {
-        if length > MAX_HEADERS || headers.len() != length.saturating_sub(offset).min(PART_HEADERS)
-        {
-            return self.events.push_back(HeaderEvent::Flooded(id));
-        }
-        let Some(peer) = cx.peers.get_mut(&id).filter(|it| it.headers.awaits_parts()) else {
-            return;
-        };
-        peer.headers.parts_left -= 1;
-        let (is_chosen, earlier) = (peer.dialled.is_some(), peer.headers.arriving.take());
-        let is_next =
-            |it: &Arriving| (it.parent, it.length, it.headers.len()) == (parent, length, offset);
-        let mut batch = match earlier {
-            _ if offset == 0 => {
-                let checked = cx.tree.heaviest().ancestor(parent.height);
-                let checked = checked.filter(|it| it.id() == parent && !peer.headers.is_probed);
-                Box::new(Arriving {
-                    parent,
-                    length,
-                    headers: Vec::new(),
-                    checked: checked.cloned(),
-                })
-            }
-            Some(batch) if is_next(&batch) => batch,
-            _ => return,
-        };
-        let mut is_news = false;
-        if let Some(start) = batch.checked.take().filter(|_| cx.may_check_headers(id)) {
-            let height = start.height() + headers.len() as u32;
-            let end = self.check_headers(cx, Some(id), start, &headers);
-            let heaviest = cx.tree.heaviest();
-            let leads = end.work() > heaviest.work();
-            is_news = leads && self.furthest.as_ref().is_none_or(|it| end.work() > it.work());
-            self.furthest = is_news.then(|| end.clone()).or(self.furthest.take());
-            batch.checked = Some(end)
-                .filter(|end| end.height() == height && (leads || heaviest.contains(end.id())));
-        }
-        let (now, bytes) = (cx.out.now, headers.len() * LINKED_HEADER_BYTES);
-        batch.headers.extend(headers);
-        let Some(peer) = cx.peers.get_mut(&id) else { return };
-        let budget = &mut cx.out.budget;
-        // Callers are many, so only their new headers say anything about the line.
-        match peer.headers.request.as_mut().filter(|_| is_chosen || is_news) {
-            Some(request) => {
-                budget.on_delivery(now, id, Class::Headers, bytes);
-                request.credit(now, budget, bytes);
-                budget.owe(id, Class::Headers, batch.owed_bytes(), now);
-                if is_news && now < request.late_at(budget, true) {
-                    self.events.push_back(HeaderEvent::Coming);
-                }
-            }
-            None if is_chosen => budget.fill(now, bytes),
-            None => {}
-        }
-        self.alarm.ring();
-        match batch.headers.len() == length {
-            true => self.on_headers(cx, id, parent, &batch.headers),
-            false => peer.headers.arriving = Some(batch),
-        }
-    }
-
     pub fn on_headers(
         &mut self,
         cx: &mut Context,
@@ -327,12 +219,9 @@ impl HeaderSync {
         headers: &[Header],
     ) {
         let Some(peer) = cx.peers.get_mut(&id) else { return };
-        peer.headers.arriving = None;
-        cx.out.budget.owe(id, Class::Headers, 0, cx.out.now);
-        let Some(request) = peer.headers.request.take() else {
+        let Some((want, _)) = peer.headers.request.take() else {
             return self.on_late_headers(cx, id, parent, headers);
         };
-        let want = request.want;
         if headers.len() > MAX_HEADERS {
             return self.events.push_back(HeaderEvent::Flooded(id));
         }
@@ -376,7 +265,7 @@ impl HeaderSync {
 
         // Each batch must go further than the last. A lighter branch may not outgrow the ledger's
         // by much, or cheap headers from an old fork could fill memory.
-        let has_more = headers.len() >= request.most
+        let has_more = headers.len() == MAX_HEADERS
             && reached.height() < want.height
             && (!is_kept || before.is_none_or(|before| reached.height() > before.height()));
         let has_room = is_source
@@ -386,8 +275,7 @@ impl HeaderSync {
                 && cx.tree.landmarks.is_rivalled_by(&reached);
         if is_kept && has_more && has_room {
             cx.peers.update(id, |peer| peer.headers.reached = Some(reached));
-            let is_whole = headers.len() == MAX_HEADERS;
-            return self.events.extend(is_whole.then_some(HeaderEvent::Coming));
+            return self.events.push_back(HeaderEvent::Coming);
         }
         if let Some(provider) = provider.filter(|_| has_more || !is_kept) {
             let batch = (&reached, headers.len());
@@ -399,7 +287,7 @@ impl HeaderSync {
         self.give_up_header(cx, id, want);
     }
 
-    /// A reply after its time-out is no fault, so one that
+    /// A reply after its time-out is no fault. On a slow line every long batch is late, so one that
     /// extends the target is kept. The peer's debts stand, and it is asked again only if it led.
     fn on_late_headers(
         &mut self,
@@ -438,18 +326,14 @@ impl HeaderSync {
         if count == 0 {
             return None;
         }
-        self.keep(cx, &branch);
-        (count == headers.len()).then_some(branch)
-    }
-
-    fn keep(&mut self, cx: &mut Context, branch: &Chain) {
         let (roster, applied, target) = (cx.roster, cx.applied, cx.target);
-        let pins = || roster.tips().chain([applied, target, branch]).chain(cx.source_tip);
+        let pins = || roster.tips().chain([applied, target, &branch]).chain(cx.source_tip);
         // A block that several branches share pins none of them.
         let pinned = |tip: &Chain| pins().any(|pin| pin == tip);
         cx.tree.insert(branch.clone(), pinned);
         self.events.push_back(HeaderEvent::Changed);
         self.alarm.ring();
+        (count == headers.len()).then_some(branch)
     }
 
     /// Returns the branch as far as its headers are good.
@@ -477,12 +361,7 @@ impl HeaderSync {
         for header in if provider.is_some() { headers } else { &headers[..timely] } {
             let id = || BlockId { height: branch.height() + 1, hash: header.block_hash() };
             let may_be_known = checks == 0 && header.prev_blockhash == branch.hash();
-            let in_part = |id: BlockId| {
-                self.furthest.as_ref()?.ancestor(id.height).filter(|it| it.hash() == id.hash)
-            };
-            let known =
-                may_be_known.then(id).and_then(|id| cx.tree.find(id).or_else(|| in_part(id)));
-            let child = match known {
+            let child = match may_be_known.then(|| cx.tree.find(id())).flatten() {
                 Some(known) => Ok(known.clone()),
                 None => {
                     checks += 1;
@@ -522,25 +401,22 @@ impl HeaderSync {
         }
     }
 
-    /// Asks for wanted headers: of one peer for each block at first, and of more while that one is late.
+    /// Asks for wanted headers: of one peer for each block at first, and of more while it is silent.
     pub fn run(&mut self, cx: &mut Context) {
         self.alarm = Alarm::silent();
         let now = cx.out.now;
-        let (base, most_work) = (cx.tree.heaviest().id(), cx.tree.heaviest().work());
-        self.furthest.take_if(|it| it.work() <= most_work);
-        let has_batch = cx.target.height() >= cx.applied.height() + MAX_HEADERS as u32;
-        let (mut open, mut idle, mut timed_out) = (Vec::new(), Vec::new(), Vec::new());
+        let mut open: Vec<(BlockId, Duration)> = Vec::new();
+        let (mut idle, mut timed_out) = (Vec::new(), Vec::new());
         for (&id, peer) in cx.peers.iter_mut().filter(|(_, peer)| peer.headers.is_busy()) {
-            let (is_source, is_visiting) = (peer.is_source(), peer.is_visiting());
-            let (headers, budget) = (&mut peer.headers, &mut cx.out.budget);
+            let timeout = if peer.is_source() { SOURCE_HEADERS_TIMEOUT } else { HEADERS_TIMEOUT };
+            let (is_visiting, headers) = (peer.is_visiting(), &mut peer.headers);
             headers.wanted.retain(|block| cx.tree.find(*block).is_none());
-            match headers.request.as_deref().copied() {
-                Some(request) if self.alarm.reached(now, request.fails_at(budget, is_source)) => {
-                    (headers.request, headers.overdue) = (None, Some(request.want));
-                    budget.owe(id, Class::Headers, 0, now);
-                    timed_out.push((id, request.want));
+            match headers.request {
+                Some((block, at)) if self.alarm.reached(now, at + timeout) => {
+                    (headers.request, headers.overdue) = (None, Some(block));
+                    timed_out.push((id, block));
                 }
-                Some(request) => open.push(headers.open(request, budget, has_batch, cx.tree)),
+                Some(request) => open.push(request),
                 None if headers.wanted.is_empty() => {
                     (headers.reached, headers.search) = (None, None);
                 }
@@ -562,6 +438,9 @@ impl HeaderSync {
         // Visitors go last, since one address can have thousands that name a block and stay silent.
         // Among the rest, a peer in the middle of a long branch goes first.
         idle.sort_unstable();
+        // With a batch in hand the ledger is not waiting, and each copy of the next is 160 KB.
+        let has_batch = cx.target.height() >= cx.applied.height() + MAX_HEADERS as u32;
+        let patience = if has_batch { HEADERS_TIMEOUT } else { HEDGE_AFTER };
         for (.., id) in idle {
             let Some(peer) = cx.peers.get_mut(&id) else { continue };
             let Some(&want) = peer.headers.wanted.last() else { continue };
@@ -570,24 +449,16 @@ impl HeaderSync {
             if provider.map_or(is_full, |it| !self.alarm.reached(now, self.presync.due(it))) {
                 continue;
             }
+            let asked = || open.iter().filter(|(block, _)| *block == want).map(|(_, at)| *at);
             // A nap's headers fit a packet or two, and all else waits for them, so two providers send them.
             let is_short =
                 (1..=FAR_BEHIND_BLOCKS).contains(&want.height.saturating_sub(cx.target.height()));
             let spare = usize::from(is_short && peer.provider().is_some());
-            let asked = || open.iter().filter(|it| it.covers(want));
-            let holding = || asked().filter(|it| now < it.holds_until);
-            // Most peers may be withholding. But one that is only slow may be slow for the node's own line.
-            let is_ignored = asked().any(|it| now >= it.holds_until && it.request.base == base)
-                && !asked().any(|it| it.has_begun || it.goes_on && now < it.holds_until);
-            let copies = if is_ignored { HEADER_HEDGES } else { 1 } + spare;
-            if holding().count() >= copies && !peer.is_source() {
-                holding().for_each(|it| self.alarm.set(it.holds_until));
-                continue;
-            }
-            // The next peer goes on where a late one has stopped. The target follows before this runs again.
-            let mut stalled = asked().filter(|it| now >= it.holds_until);
-            if let Some(stalled) = stalled.find_map(|it| it.leads_to.as_ref()) {
-                return self.keep(cx, stalled);
+            if let Some(first) = asked().min().filter(|_| !peer.is_source()) {
+                let next_hedge = first + patience * ((asked().count() - spare) as u32).div_ceil(3);
+                if !self.alarm.reached(now, next_hedge) {
+                    continue;
+                }
             }
             let mut locator = match &peer.headers.search {
                 None => cx.tree.locator(cx.target),
@@ -597,25 +468,11 @@ impl HeaderSync {
             let weighed = provider
                 .filter(|&it| self.presync.proven_height(it, cx.tree, cx.target).is_none())
                 .and_then(|it| self.presync.end(it));
-            let start = peer.headers.reached.as_ref().or(weighed).map(Chain::id);
-            // Another peer may have led the target past that since.
-            let is_passed =
-                |it: &BlockId| locator.first() == Some(&cx.target.id()) && cx.target.contains(*it);
-            let start = start.filter(|it| !is_passed(it));
-            locator.splice(..0, start);
-            // A thin line makes any peer late until it is measured, and a copy that has left can't be called back.
-            let is_copy = asked().any(|it| it.has_begun || it.request.base == base);
-            let is_plain = peer.headers.search.is_none() && weighed.is_none() && !is_full;
-            let most =
-                if is_copy && is_plain && !peer.is_source() { COPY_HEADERS } else { MAX_HEADERS };
-            let (asked_at, paid_until) = (now, now);
-            let request = Request { want, base, asked_at, paid_until, is_short, most };
-            let batches = 1 + usize::from(peer.headers.overdue.is_some());
-            peer.headers.parts_left = (batches * MAX_HEADERS.div_ceil(PART_HEADERS)) as u8;
-            (peer.headers.request, peer.headers.is_probed) = (Some(Box::new(request)), is_full);
-            open.push(peer.headers.open(request, &cx.out.budget, has_batch, cx.tree));
-            self.alarm.set(request.fails_at(&cx.out.budget, peer.is_source()));
-            cx.out.send(id, Message::GetHeaders { want, locator, most: most as u16 });
+            locator.splice(..0, peer.headers.reached.as_ref().or(weighed).map(Chain::id));
+            (peer.headers.request, peer.headers.is_probed) = (Some((want, now)), is_full);
+            open.push((want, now));
+            self.alarm.set(now + HEADERS_TIMEOUT);
+            cx.out.send(id, Message::GetHeaders { want, locator });
         }
     }
 
@@ -625,15 +482,13 @@ impl HeaderSync {
         id: PeerId,
         want: BlockId,
         locator: Vec<BlockId>,
-        most: u16,
     ) {
-        let limit = MAX_HEADERS.min(most.into());
         let Some(peer) = cx.peers.get_mut(&id) else { return };
         if locator.len() > MAX_LOCATOR {
             return self.events.push_back(HeaderEvent::Flooded(id));
         }
         let branch = cx.tree.find_to_serve(want);
-        let in_memory = branch.and_then(|branch| headers_after(branch, &locator, limit));
+        let in_memory = branch.and_then(|branch| headers_after(branch, &locator));
         let length = in_memory.as_ref().map_or(MAX_HEADERS, |(_, found)| found.len());
         let cost = HEADER_READ_EFFORT * length as u32 / MAX_HEADERS as u32;
         if length > MAX_TIP_HEADERS && !cx.effort.take(cx.out.now, peer, cost) {
@@ -644,7 +499,7 @@ impl HeaderSync {
             self.send_headers(cx, id, in_memory);
         } else {
             peer.headers.reading = true;
-            cx.out.job(Job::ReadHeaders { to: id, locator, limit });
+            cx.out.job(Job::ReadHeaders { to: id, locator, limit: MAX_HEADERS });
         }
     }
 

@@ -1,6 +1,5 @@
 //! Follows the base chain: headers, the ledger's jobs, and the status that results.
 
-mod batch;
 pub(crate) mod following;
 pub(crate) mod headers;
 pub(crate) mod landmarks;

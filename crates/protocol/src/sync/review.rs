@@ -199,7 +199,7 @@ impl Machine {
         self.tree.reset(tip.clone());
         self.check.on_headers_dropped(self.out.now);
         self.signer.iter_mut().for_each(|signer| signer.source_tip = None);
-        self.headers.on_tree_reset(&mut self.peers);
+        self.peers.values_mut().for_each(|peer| peer.headers.reached = None);
         self.retarget(tip);
         let announced =
             self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.headers.announced?)));

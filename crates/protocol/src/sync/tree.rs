@@ -3,7 +3,7 @@
 use kestrel_chain::{BlockId, Chain, Header};
 
 use super::landmarks::Landmarks;
-use crate::limits::{HEADERS_BEHIND, MAX_LAG, MAX_LOCATOR, UNSIGNED_BRANCHES};
+use crate::limits::{HEADERS_BEHIND, MAX_HEADERS, MAX_LAG, MAX_LOCATOR, UNSIGNED_BRANCHES};
 
 pub(crate) struct Tree {
     /// No tip is an ancestor of another. Heaviest first.
@@ -121,12 +121,8 @@ pub(crate) fn blocks_after(branch: &Chain, after: u32, limit: usize) -> Vec<&Cha
 }
 
 /// The first block of the locator that lies on `branch`, and one batch of the headers after it.
-pub(crate) fn headers_after(
-    branch: &Chain,
-    locator: &[BlockId],
-    limit: usize,
-) -> Option<(BlockId, Vec<Header>)> {
+pub(crate) fn headers_after(branch: &Chain, locator: &[BlockId]) -> Option<(BlockId, Vec<Header>)> {
     let parent = locator.iter().find(|block| branch.contains(**block))?;
-    let blocks = blocks_after(branch, parent.height, limit);
+    let blocks = blocks_after(branch, parent.height, MAX_HEADERS);
     Some((*parent, blocks.into_iter().map(|block| *block.header()).collect()))
 }

@@ -576,7 +576,7 @@ impl Bench {
                 vec![Message::Welcome(Box::new(welcome)), self.holds(&script)]
             }
             Message::GetHeaders { .. } if script.teases => vec![],
-            Message::GetHeaders { want, locator, .. } => vec![self.blocks.headers(want, &locator)],
+            Message::GetHeaders { want, locator } => vec![self.blocks.headers(want, &locator)],
             Message::GetBundle { .. } | Message::GetSlices { .. } if script.withholds => vec![],
             Message::GetBundle { block, .. }
                 if tip.contains(block) && block.height >= script.pruned_below =>

@@ -188,10 +188,7 @@ impl Fleet {
                 let claims = told.iter().map(|statement| &statement.claim);
                 self.signed.extend(claims.filter(|it| it.ledger.is_some()).map(|it| it.block));
             }
-            Output::Send {
-                message: Message::Headers { headers, .. } | Message::HeadersPart { headers, .. },
-                ..
-            } => {
+            Output::Send { message: Message::Headers { headers, .. }, .. } => {
                 self.served = headers.last().map(|header| header.block_hash());
             }
             Output::Send { peer, message, .. } => {
@@ -220,7 +217,7 @@ impl Fleet {
                 vec![Message::Welcome(Box::new(welcome)), Message::Holds { from: 0, to: tip.id() }]
             }
             Message::GetHeaders { .. } if self.headers_withheld => vec![],
-            Message::GetHeaders { mut want, mut locator, .. } => {
+            Message::GetHeaders { mut want, mut locator } => {
                 if self.repeats_history == Some(provider)
                     && !locator.iter().any(|it| it.height >= 5_000)
                 {
@@ -382,8 +379,7 @@ fn a_provider_that_replays_from_the_genesis_still_proves_the_branch_that_it_anno
     (fleet.tips[0], fleet.is_held_up) = (live.clone(), true);
     fleet.wait(2);
     assert_eq!(fleet.ledger.height(), 0);
-    let message =
-        Message::GetHeaders { want: live.id(), locator, most: limits::MAX_HEADERS as u16 };
+    let message = Message::GetHeaders { want: live.id(), locator };
     fleet.inputs.push_back(Input::Received { peer: PeerId(1), message });
     fleet.wait(1);
     assert_eq!(fleet.served, Some(live.hash()));

@@ -271,7 +271,7 @@ impl Provider {
                 self.inputs
                     .extend(tip.flat_map(answer).map(|message| Input::Received { peer, message }));
             }
-            Output::Send { peer, message: Message::GetHeaders { want, locator, .. }, .. }
+            Output::Send { peer, message: Message::GetHeaders { want, locator }, .. }
                 if Some(peer) == self.source && !self.headers_take.is_zero() =>
             {
                 let message = self.blocks.headers(want, &locator);
@@ -315,7 +315,7 @@ impl Provider {
 
     fn reply(&mut self, message: Message) -> Option<Message> {
         match message {
-            Message::GetHeaders { want, locator, .. } => {
+            Message::GetHeaders { want, locator } => {
                 return Some(self.blocks.headers(want, &locator));
             }
             Message::GetBundle { block, .. } => {

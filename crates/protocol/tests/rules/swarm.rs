@@ -2,7 +2,6 @@
 
 mod advance;
 mod catching_up;
-mod headers;
 mod ladder;
 mod lines;
 mod overload;
@@ -256,7 +255,7 @@ impl Leaf {
                 let welcome = Welcome { fresh, referrals, ..bare_welcome(admission) };
                 Message::Welcome(Box::new(welcome))
             }
-            Message::GetHeaders { want, locator, .. } if !self.withholds_headers => {
+            Message::GetHeaders { want, locator } if !self.withholds_headers => {
                 self.blocks.headers(want, &locator)
             }
             Message::GetBundle { block, .. } if !self.by_hand => {

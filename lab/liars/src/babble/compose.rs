@@ -59,24 +59,14 @@ impl Composer<'_> {
                 let (tip, headers) = self.headers(block);
                 Message::Tip { tip, headers }
             }
-            Kind::GetHeaders => Message::GetHeaders {
-                want: block,
-                locator: self.several(0, 3, Self::block),
-                most: 2_000,
-            },
-            Kind::Headers | Kind::HeadersPart => {
+            Kind::GetHeaders => {
+                Message::GetHeaders { want: block, locator: self.several(0, 3, Self::block) }
+            }
+            Kind::Headers => {
                 let (last, headers) = self.headers(block);
                 let hash = headers.first().map_or(last.hash, |first| first.prev_blockhash);
                 let height = last.height.saturating_sub(headers.len() as u32);
-                let parent = BlockId { height, hash };
-                match kind {
-                    Kind::Headers => Message::Headers { parent, headers },
-                    _ => {
-                        let offset = self.pick(&[0, 0, 80]);
-                        let length = offset + headers.len() as u16 + self.pick(&[0, 0, 1]);
-                        Message::HeadersPart { parent, length, offset, headers }
-                    }
-                }
+                Message::Headers { parent: BlockId { height, hash }, headers }
             }
             Kind::Subscribe => {
                 Message::Subscribe(self.pick(&[Feed::Nothing, Feed::Changes, Feed::Everything]))

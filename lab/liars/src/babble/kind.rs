@@ -89,6 +89,5 @@ kinds! {
     AnswerPart: 1,
     More: 1,
     Withdraw: 1,
-    HeadersPart: 1,
     Unknown: 1,
 }

@@ -27,12 +27,10 @@ use crate::limits::{
 };
 use crate::timing::Lateness;
 
-/// Statements and short answers need no room, and so have no class.
+/// Statements, headers and short answers need no room, and so have no class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
-    /// A long batch of headers. It waits for nothing.
-    Headers,
-    /// The blocks of a node that is not far behind.
+    /// The blocks of a node that is not far behind. They wait for no other class.
     NewBlocks,
     /// This and the next share what is left. Each can always have half of that.
     History,
@@ -125,16 +123,15 @@ impl Budget {
 
     /// How many more bytes this class may ask for. Any room at all admits one request, however long.
     pub fn room(&self, now: Duration, class: Class) -> usize {
-        let mut owed = [0; 4];
+        let mut owed = [0; 3];
         for ((_, class), account) in &self.accounts {
             owed[*class as usize] +=
                 if now < self.counts_until(account) { account.bytes } else { 0 };
         }
         let whole = (self.rate() as f64 * BUDGET_TIME.as_secs_f64()) as usize;
-        let [headers, new_blocks, history, calls] = owed;
-        let left = whole.saturating_sub(headers + new_blocks);
+        let [new_blocks, history, calls] = owed;
+        let left = whole.saturating_sub(new_blocks);
         match class {
-            Class::Headers => usize::MAX,
             Class::NewBlocks => left,
             Class::History if now < self.history_held_until => 0,
             Class::History => left.saturating_sub(history + calls.min(left / 2)),
@@ -201,7 +198,7 @@ impl Budget {
     /// When the peer will be late, if no more comes: the line has room and the peer sends little or nothing, or
     /// it is far below its fair share of a full line. A peer that owes nothing is never late.
     pub fn late_at(&self, peer: PeerId, class: Class) -> Duration {
-        self.accounts.get(&(peer, class)).map_or(Duration::MAX, |it| self.late_after(it.paid_until))
+        self.accounts.get(&(peer, class)).map_or(Duration::MAX, |account| self.lateness_of(account))
     }
 
     /// When it will have been of no use for so long that it should be given up.
@@ -212,9 +209,9 @@ impl Budget {
         account.map_or(Duration::MAX, |it| self.overdue_from(it.useful_until) + patience)
     }
 
-    /// When a peer will be late whose bytes have kept up with a [trickle](Budget::trickle) until then.
-    pub fn late_after(&self, paid_until: Duration) -> Duration {
-        self.overdue_from(paid_until).max(paid_until + self.turn()) + self.patience()
+    fn lateness_of(&self, account: &Account) -> Duration {
+        self.overdue_from(account.paid_until).max(account.paid_until + self.turn())
+            + self.patience()
     }
 
     /// What a peer owes takes up room only while it flows, or may be waiting behind what does.
@@ -223,7 +220,7 @@ impl Budget {
         flows_until.max(self.brimming_until) + self.patience()
     }
 
-    pub fn patience(&self) -> Duration {
+    fn patience(&self) -> Duration {
         self.lateness.stretch(HEDGE_AFTER, TURNS_PER_DIAL).max(self.handshake_time())
     }
 

@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_chain::{BlockId, Header};
 
 use super::{Context, Uploader};
 use crate::limits::{
-    ANSWER_KEPT_FOR, ANSWER_PART_BYTES, LEAST_PACE, MAX_MESSAGE_BYTES, PART_HEADERS,
-    QUEUED_ANSWER_BYTES, SMALL_REPLY_BYTES, URGENT_INTERVAL, URGENT_KILOBYTES,
+    ANSWER_KEPT_FOR, ANSWER_PART_BYTES, LEAST_PACE, MAX_MESSAGE_BYTES, QUEUED_ANSWER_BYTES,
+    SMALL_REPLY_BYTES, URGENT_INTERVAL, URGENT_KILOBYTES,
 };
 use crate::net::budget::time_at;
 use crate::outbox::Outbox;
@@ -27,7 +26,6 @@ struct LongAnswer {
 enum Content {
     Whole(Message),
     Parts(LongAnswer),
-    Headers { parent: BlockId, headers: Vec<Header>, sent: usize },
 }
 
 struct Reply {
@@ -43,7 +41,7 @@ impl Reply {
         match self.content {
             Content::Whole(Message::Answer { call, .. })
             | Content::Parts(LongAnswer { call, .. }) => Some(call),
-            Content::Whole(_) | Content::Headers { .. } => None,
+            Content::Whole(_) => None,
         }
     }
 
@@ -67,17 +65,6 @@ impl Reply {
         let mut answer = match self.content {
             Content::Whole(message) => return (message, None),
             Content::Parts(answer) => answer,
-            Content::Headers { parent, headers, sent: offset } => {
-                let (sent, length) = (headers.len().min(offset + PART_HEADERS), headers.len());
-                let part = Message::HeadersPart {
-                    parent,
-                    length: length as u16,
-                    offset: offset as u16,
-                    headers: headers[offset..sent].to_vec(),
-                };
-                let content = Content::Headers { parent, headers, sent };
-                return (part, (sent < length).then_some(Self { content, ..self }));
-            }
         };
         let (offset, length) = (answer.sent, answer.body.len());
         answer.sent = (offset + part_bytes).min(answer.allowed).min(length);
@@ -164,13 +151,7 @@ impl Uploader {
     pub fn send_reply(&mut self, cx: &mut Context, id: PeerId, message: Message) {
         let Some(peer) = cx.peers.get(&id) else { return };
         let (origin, bytes) = (peer.origin, message.wire_len());
-        let content = match message {
-            Message::Headers { parent, headers } if headers.len() > PART_HEADERS => {
-                Content::Headers { parent, headers, sent: 0 }
-            }
-            message => Content::Whole(message),
-        };
-        self.queue_reply(cx, Reply { to: id, origin, bytes, content });
+        self.queue_reply(cx, Reply { to: id, origin, bytes, content: Content::Whole(message) });
     }
 
     /// Sends the answer to a call, of which the caller has so far asked for `window` bytes.
