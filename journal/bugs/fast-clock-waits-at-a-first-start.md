@@ -17,7 +17,7 @@ The offset is used only for the age of the shown block, and is not saved.
 | Every provider is frozen, with a right clock | The time is then right, and the block is old by it |
 | Every provider trails, with its clock set back | One honest monitor's lead is zero. The node then asks no more, so such liars cost the monitors one question from each node |
 | Two monitors lie, beside a minority | The lead over most of the roster bounds the offset, and half of the roster are not enough |
-| Two monitors and most providers lie | The third monitor voids that, if it answers in time |
+| Two monitors and most providers lie | The third monitor voids that. A tester showed that an answer after the 3 s was stored and never read, and it now takes the offset back (`a_third_monitor_that_answers_late_takes_a_false_time_back`). A monitor that was down is not asked again |
 | A replayed report | It must answer the node's nonce. One that was asked for before the node blamed its clock is not used |
 | A delayed report | The lead is measured from when the nonce left, so a delay only makes it smaller |
 | A monitor whose responder outlives its machine | A question waits for a briefing that is newer than it |

@@ -88,6 +88,11 @@ impl OwnClock {
         lead > self.offset() + MINER_CLOCK_SLACK
     }
 
+    /// Gives a borrowed offset up if a monitor allows only this much less.
+    pub fn limit_borrowing(&mut self, lead: Duration) {
+        self.borrowed.take_if(|(offset, _)| lead + MINER_CLOCK_SLACK < *offset);
+    }
+
     /// Takes the lead that both most of the roster and the monitors allow. Returns whether that changes the clock.
     pub fn borrow(&mut self, now: Now, lead: Duration) -> bool {
         let is_news = self.is_news(lead);

@@ -397,6 +397,9 @@ impl CrossCheck {
         report: OutageReport,
     ) {
         self.time_inquiry.on_report(now, monitor, asked_at, report.time);
+        if let Some(lead) = self.time_inquiry.least_lead() {
+            self.showing.age.clock.limit_borrowing(lead);
+        }
         self.reports.take(now, &mut self.roster, (monitor, asked_at), report);
         self.alarm.ring();
     }

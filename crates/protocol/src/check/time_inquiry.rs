@@ -49,6 +49,11 @@ impl TimeInquiry {
         }
     }
 
+    /// The most that any monitor's answer allows.
+    pub fn least_lead(&self) -> Option<Duration> {
+        self.question.as_ref()?.leads.values().min().copied()
+    }
+
     /// Runs while the node blames its clock. It asks no more once it has its answers, so providers that lie about the
     /// time cost the monitors one question from each node.
     pub fn step(&mut self, now: Now, alarm: &mut Alarm) -> Step {
@@ -66,8 +71,7 @@ impl TimeInquiry {
         if let Some(seconded_at) = question.seconded_at {
             let has_all = question.leads.len() == self.monitors;
             let is_over = has_all || alarm.reached(now, seconded_at + LAST_MONITOR_WAIT);
-            let lead = question.leads.values().min().filter(|_| is_over);
-            return lead.copied().map_or(Step::Wait, Step::Lead);
+            return self.least_lead().filter(|_| is_over).map_or(Step::Wait, Step::Lead);
         }
         let pause = (question.asked_at - question.began.elapsed).clamp(least, most);
         if !alarm.reached(now, question.asked_at + pause) {

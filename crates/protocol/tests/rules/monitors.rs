@@ -802,6 +802,18 @@ fn trailing_providers_set_no_clock_back_beside_one_monitor_or_against_the_third(
 }
 
 #[test]
+fn a_third_monitor_that_answers_late_takes_a_false_time_back() {
+    let mut bench = Bench::an_hour_ahead(|_| ());
+    bench.await_question();
+    bench.tell_time(0..2, 0);
+    bench.wait(4);
+    assert_eq!(bench.shows(), Ok("a1"));
+    bench.tell_time(2..3, HOUR);
+    bench.wait(60);
+    assert_eq!(bench.shows(), Err(Reason::Clock));
+}
+
+#[test]
 fn monitors_that_confirm_the_nodes_clock_are_asked_no_more() {
     let mut bench = Bench::an_hour_ahead(|_| ());
     bench.await_question();
