@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 13 open, 18 fixed in part, 27 no fix possible, 17 not a bug, 1,270 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 14 open, 18 fixed in part, 27 no fix possible, 17 not a bug, 1,270 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -11,6 +11,7 @@ The index of every known bug: 13 open, 18 fixed in part, 27 no fix possible, 17 
 | N27 | open | [N27.md](bugs/N27.md) | `crates/wallet/tests/trading/figures/totals.rs::no_provider_learns_that_two_addresses_are_one_wallets` |
 | dead-providers-hold-node-for-400-blocks | open | [dead-providers-hold-node-for-400-blocks.md](bugs/dead-providers-hold-node-for-400-blocks.md) | `crates/protocol/tests/rules/noes.rs::providers_that_die_on_the_losing_side_of_a_fork_hold_a_node_for_110_blocks_at_most` |
 | failed-orders-key-outlives-it | open | [failed-orders-key-outlives-it.md](bugs/failed-orders-key-outlives-it.md) | `crates/wallet/tests/trading/preview_keys.rs::a_restored_wallet_refuses_the_key_of_a_failed_order_whose_coin_is_still_free` |
+| headers-are-fetched-many-times-on-thin-line | open | [headers-are-fetched-many-times-on-thin-line.md](bugs/headers-are-fetched-many-times-on-thin-line.md) | `lab/model/tests/thin_lines.rs::a_wake_after_nearly_empty_blocks_does_too` |
 | late-heartbeats-jam-the-fleet | open | [late-heartbeats-jam-the-fleet.md](bugs/late-heartbeats-jam-the-fleet.md) | `lab/model/tests/overload.rs::a_full_fleet_is_synced_within_a_minute_of_a_jams_end` and `crates/protocol/tests/rules/jams.rs::a_fleet_whose_swarm_is_late_and_loses_a_quarter_of_its_packets_swamps_no_provider` are expected to fail. They show the calls. [A script](attempts/jam-timing.py) shows the stall on real processes |
 | migration-bars-restored-exports | open | [migration-bars-restored-exports.md](bugs/migration-bars-restored-exports.md) | `crates/wallet/tests/trading/reach.rs::a_restored_copy_exports_after_a_migration_that_an_older_release_signed` |
 | orders-fill-providers-lines | open | [orders-fill-providers-lines.md](bugs/orders-fill-providers-lines.md) | `lab/model/tests/overload.rs::orders_are_bought_at_three_times_the_fleets_rate` is expected to fail |
@@ -521,7 +522,6 @@ The index of every known bug: 13 open, 18 fixed in part, 27 no fix possible, 17 
 | hard-link-clone-corrupts-wallet | fixed | [hard-link-clone-corrupts-wallet.md](bugs/hard-link-clone-corrupts-wallet.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_ignores_what_the_original_adds_to_their_shared_files`, `crates/wallet/tests/old_folders.rs::a_hard_linked_clone_opens_whole` |
 | hard-link-clone-is-no-copy | fixed | [hard-link-clone-is-no-copy.md](bugs/hard-link-clone-is-no-copy.md) | `crates/store/tests/journal_copies.rs::a_hard_linked_clone_is_a_copy_and_its_original_never_becomes_one` |
 | hard-links-back-in-their-own-folder | fixed | [hard-links-back-in-their-own-folder.md](bugs/hard-links-back-in-their-own-folder.md) | `crates/store/tests/journal_copies.rs::hard_links_that_return_to_their_own_folder_are_a_copy`, and `tests/market/revoking.rs::hard_links_that_return_to_their_emptied_folder_revive_no_token` |
-| headers-are-fetched-many-times-on-thin-line | fixed | [headers-are-fetched-many-times-on-thin-line.md](bugs/headers-are-fetched-many-times-on-thin-line.md) | `lab/model/tests/thin_lines.rs::a_wake_after_nearly_empty_blocks_does_too`, and `crates/protocol/tests/rules/swarm/headers.rs` |
 | heading-units-still-paid-as-coin | fixed | [heading-units-still-paid-as-coin.md](bugs/heading-units-still-paid-as-coin.md) | `crates/wallet/tests/trading/batches.rs::a_heading_that_names_another_unit_is_refused`, `stray_quotation_marks_change_no_amount` |
 | healed-split-leaves-majority-absent | fixed | [healed-split-leaves-majority-absent.md](bugs/healed-split-leaves-majority-absent.md) | `crates/protocol/tests/rules/splits.rs::providers_that_refused_are_called_again_when_a_backer_returns`, `crates/protocol/tests/rules/splits.rs::providers_whose_visits_have_ended_get_a_last_call_too`, `crates/protocol/tests/rules/splits.rs::an_absence_from_an_overlapping_round_gives_lost_backers_no_vote` |
 | heartbeats-keep-wallets-redialling | fixed | [heartbeats-keep-wallets-redialling.md](bugs/heartbeats-keep-wallets-redialling.md) | `crates/wallet/tests/trading/annexes.rs::a_deep_fork_or_a_burst_of_blocks_sends_no_running_wallet_to_the_providers`, `lab/model/tests/overload.rs::a_full_fleets_wallets_recover_from_a_deep_fork_on_a_bad_day` |
@@ -607,6 +607,7 @@ The index of every known bug: 13 open, 18 fixed in part, 27 no fix possible, 17 
 | liar-revives-older-coin | fixed | [liar-revives-older-coin.md](bugs/liar-revives-older-coin.md) | `crates/wallet/tests/trading/figures/older.rs::monitors_let_liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks`, `crates/wallet/tests/trading/figures/older.rs::liars_hide_no_older_spend_while_the_honest_provider_indexes_those_blocks` |
 | liar-shows-monitors-another-index | fixed | [liar-shows-monitors-another-index.md](bugs/liar-shows-monitors-another-index.md) | `crates/wallet/tests/trading/figures/monitored.rs::a_liar_that_gives_monitors_no_root_and_wallets_a_false_one_holds_no_total`, `crates/wallet/tests/trading/figures/monitored.rs::a_liar_that_tells_only_monitors_that_it_is_pruned_holds_no_total` |
 | liar-withholds-held-block | fixed | [liar-withholds-held-block.md](bugs/liar-withholds-held-block.md) | `crates/wallet/tests/trading/repeats.rs::a_disk_image_pays_no_unshown_order_twice_whatever_is_left_of_its_key`. Its own test went with [the survey of mempools](no-bare-keys.md) |
+| liars-keep-the-turn-for-headers | fixed | [liars-keep-the-turn-for-headers.md](bugs/liars-keep-the-turn-for-headers.md) | `crates/protocol/tests/rules/crowds.rs::liars_that_answer_at_once_with_no_headers_keep_no_provider_from_being_asked` |
 | library-misses-a-stop | fixed | [library-misses-a-stop.md](bugs/library-misses-a-stop.md) | `crates/provider/tests/together/following.rs::a_program_that_waits_for_the_next_view_can_learn_that_the_node_has_stopped` |
 | limit-bids-stall-the-maker | fixed | [limit-bids-stall-the-maker.md](bugs/limit-bids-stall-the-maker.md) | `crates/wallet/tests/trading/work.rs::limit_orders_on_one_coin_cost_their_number_plus_their_fills` |
 | limit-order-dry-run-forgets-its-key | fixed | [limit-order-dry-run-forgets-its-key.md](bugs/limit-order-dry-run-forgets-its-key.md) | `tests/market/kinds.rs::a_dry_run_gives_its_key_back_and_shows_the_order_that_the_key_has_placed` |

@@ -926,7 +926,6 @@ A model that wrote none of these read each change to an existing check from eb8d
 |---|---|---|
 | `changing_splits.rs`, `play_with_unproven_tips` | Any seed that ends on the valid tip with `chain_quiet` gets a new block, whether or not that tip is old. So a `chain_quiet` that comes too early passes here. The rest is as strict: a node gives that reason only once it follows the tip, it must show the new block, and it is watched for invalid ones throughout | Assert the run's age before mining |
 | The model's `two_sound_monitors_are_enough_and_one_is_not` | Two monitors that fail after all three have signed are no longer played. That wait fell from 45 s to 14 by [a fix](bugs/slow-liar-holds-long-gap.md), and has no bound now. Both old bounds stay, and one monitor's report still ends no wait | Keep the old case with its new bounds, as the next test does |
-| The lab's liars | The babbler remembers the blocks of `Headers`, but not of `HeadersPart`, so it learns none from a long batch. It and the flood always ask for 2,000 headers, and the liar of low-work headers sends no parts | Match both messages in `babble/memory.rs`, and draw the length |
 
 The rest:
 

@@ -212,7 +212,7 @@ Checks:
 
 - `trading-unsaved-cancellation.patch` now ends `cancel-crashes` with "the history has no item", before any verdict, so the full `planted-faults.sh` would call it missed. It was not tried on an older commit.
 
-## Since headers travel in parts
+## Since a fast clock corrects itself
 
 Money and answers:
 
@@ -232,6 +232,7 @@ Waits:
 - A monitor that has just started voids the others' reports of an outage for 45 s, so a short gap on a metered line still waits.
 - The stall of 39 s and the flooded monitor have fixed causes that fit, but their first runs were not repeated.
 - On shared links with 20% loss, a full block is [a fifth slower than in 0.7.0](large-checks.md), and QUIC's window is not the cause.
+- A node with one callee, or with blocks on their way, never sounds its line after its round trip has grown. TCP's time-out of 1 s is tested only on a dialled socket.
 - `provider check` blames the router when the running provider speaks wire 8.
 
 Not tried by any tester: a book past its slots, a lying maker, false proofs, liars beside a release's pin, relays' bundles from before a proven run, and upgrades from 0.2.0 and 0.3.0 since the wire became 9.

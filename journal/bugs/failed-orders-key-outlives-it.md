@@ -40,3 +40,11 @@ These ways on from the refusal were worked through against `require_verifiable_k
 
 In both, a program that has kept the failed order's key goes on to place the order, since the history shows nothing. So the refusal stops only a person who remembers the failure, and it is given after every restart that loses a reply.
 A way on that is safe must keep both the coin and the tag, in every copy. That is the same key with a flag, which the third reading has weighed.
+
+## The attempt
+
+[A patch](../attempts/refuse-unseen-keys.patch) refuses a key of another run while its coin is free, and has two tests. The failed order's key is then refused, as intended.
+
+The other test plays a program that follows the manual. Its order is signed, the reply is lost, and no provider shows the transaction. A copy refuses the key, the history lacks the order, and the program takes a new preview, which names a newer coin. A miner then includes the first order too. **The payee was paid twice,** by a disk image, a backup and restored words alike. `a_repeat_shuts_out_an_order_that_no_provider_shows` is the same world on today's rule, and pays once.
+
+So the patch trades an order that is carried out once, at its owner's repeated request, for one that is paid twice. It is not in the product.

@@ -35,6 +35,8 @@ pub(crate) struct PeerHeaders {
     /// Blocks that it named and that this node has no header for, newest naming last.
     wanted: Vec<BlockId>,
     request: Option<(BlockId, Duration)>,
+    /// Since when it has not been asked because other peers were.
+    passed_over_since: Option<Duration>,
     /// The last request was made with no room for more headers, to learn whether its branch is a rival.
     is_probed: bool,
     /// The block of a request that has timed out, and may still be answered once.
@@ -103,6 +105,8 @@ pub(crate) enum HeaderEvent {
 #[derive(Default)]
 pub(crate) struct HeaderSync {
     presync: Presync,
+    /// When the last full batch came.
+    batch_at: Duration,
     events: VecDeque<HeaderEvent>,
     alarm: Alarm,
 }
@@ -275,6 +279,7 @@ impl HeaderSync {
                 && cx.tree.landmarks.is_rivalled_by(&reached);
         if is_kept && has_more && has_room {
             cx.peers.update(id, |peer| peer.headers.reached = Some(reached));
+            self.batch_at = cx.out.now;
             return self.events.push_back(HeaderEvent::Coming);
         }
         if let Some(provider) = provider.filter(|_| has_more || !is_kept) {
@@ -418,7 +423,8 @@ impl HeaderSync {
                 }
                 Some(request) => open.push(request),
                 None if headers.wanted.is_empty() => {
-                    (headers.reached, headers.search) = (None, None);
+                    (headers.reached, headers.search, headers.passed_over_since) =
+                        (None, None, None);
                 }
                 None => idle.push((is_visiting, headers.reached.is_none(), id)),
             }
@@ -455,7 +461,10 @@ impl HeaderSync {
                 (1..=FAR_BEHIND_BLOCKS).contains(&want.height.saturating_sub(cx.target.height()));
             let spare = usize::from(is_short && peer.provider().is_some());
             if let Some(first) = asked().min().filter(|_| !peer.is_source()) {
-                let next_hedge = first + patience * ((asked().count() - spare) as u32).div_ceil(3);
+                // Liars that take turns, and answer at once with nothing, never leave a request open for long.
+                let passed_over = *peer.headers.passed_over_since.get_or_insert(now);
+                let since = first.min(passed_over.max(self.batch_at));
+                let next_hedge = since + patience * ((asked().count() - spare) as u32).div_ceil(3);
                 if !self.alarm.reached(now, next_hedge) {
                     continue;
                 }
@@ -470,6 +479,7 @@ impl HeaderSync {
                 .and_then(|it| self.presync.end(it));
             locator.splice(..0, peer.headers.reached.as_ref().or(weighed).map(Chain::id));
             (peer.headers.request, peer.headers.is_probed) = (Some((want, now)), is_full);
+            peer.headers.passed_over_since = None;
             open.push((want, now));
             self.alarm.set(now + HEADERS_TIMEOUT);
             cx.out.send(id, Message::GetHeaders { want, locator });

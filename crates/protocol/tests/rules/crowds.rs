@@ -231,6 +231,28 @@ fn two_providers_are_asked_for_a_naps_headers_and_one_for_a_nights() {
 }
 
 #[test]
+fn liars_that_answer_at_once_with_no_headers_keep_no_provider_from_being_asked() {
+    for (liars, takes_ms) in [(2, 100), (2, 300), (13, 100), (13, 300)] {
+        let mut bench = Bench::new(liars + 1);
+        bench.fork("b", "a1", 100);
+        let (answer_takes, dial_takes) = (Duration::from_millis(takes_ms), Duration::from_secs(1));
+        bench
+            .providers
+            .iter_mut()
+            .for_each(|it| (it.feigns_headers, it.answer_takes) = (true, answer_takes));
+        bench.providers[usize::from(liars)] =
+            Script { tip: "b100".into(), dial_takes, refuses: true, ..Script::default() };
+        bench.wait(1);
+        (0..liars).for_each(|liar| bench.announce(liar, "b100"));
+        bench.providers[usize::from(liars)].refuses = false;
+        bench.wait(20);
+        let standing = bench.standing(liars.into());
+        assert_eq!(standing, Standing::Current, "{liars} liars that take {takes_ms} ms");
+        assert_ne!(bench.shows(), Ok("a1"));
+    }
+}
+
+#[test]
 fn a_question_just_after_a_nap_needs_no_second_visit() {
     let mut bench = Bench::new(5);
     bench.providers[4].full = true;
