@@ -13,6 +13,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, TxOut, Txid};
 use kestrel_messages::outspend::{Outspend, OutspendQuery, Outspends, Purpose};
 use kestrel_poll::Rule;
+use kestrel_protocol::limits::CALL_TIMEOUT;
 use kestrel_protocol::{Callee, Service};
 use kestrel_wallet::TakersInputs;
 use kestrel_wallet::query::{self, Answer, Query};
@@ -72,7 +73,9 @@ impl UnspentCheck {
 
     /// A check of whether a buyer has come for an offer. Providers call that gone once its end has passed.
     pub fn for_buyer(turn: &mut Turn, lot: (OutPoint, TxOut)) -> Self {
-        Self { seeks_buyer: true, ..Self::begin(turn, vec![lot]) }
+        let inputs = TakersInputs { outputs: vec![lot], least_fee_rate: 0, surplus: u64::MAX };
+        // Nobody waits for it, and with no answer there is no ending.
+        Self { seeks_buyer: true, ..Self::within(CALL_TIMEOUT, turn, inputs) }
     }
 
     /// The place of the first of those that a provider has unspent.
@@ -81,11 +84,15 @@ impl UnspentCheck {
     }
 
     pub fn with_ancestors(turn: &mut Turn, inputs: TakersInputs) -> Self {
+        Self::within(UNSPENT_TIMEOUT, turn, inputs)
+    }
+
+    fn within(patience: Duration, turn: &mut Turn, inputs: TakersInputs) -> Self {
         let TakersInputs { outputs, least_fee_rate, surplus } = inputs;
         let query = OutspendQuery { outputs, purpose: Purpose::Swap { least_fee_rate } };
         let outputs = query.outputs.len();
         let body = query::encode(&Query::Outspends(query));
-        let providers = ProviderPoll::begin(turn, Service::Wallet, &body, UNSPENT_TIMEOUT);
+        let providers = ProviderPoll::begin(turn, Service::Wallet, &body, patience);
         Self { providers, outputs, surplus, vouchers: None, spares: 0, seeks_buyer: false }
     }
 
@@ -143,6 +150,10 @@ impl UnspentCheck {
     /// Whether most of the providers that answer call the outputs spent. None if none answers.
     pub fn poll_majority(&mut self, turn: &mut Turn) -> Poll<Option<bool>> {
         self.collect(turn);
+        let ProviderPoll { poll, limit, .. } = &mut self.providers;
+        if poll.meets(Rule::Any(|_| true)) {
+            *limit = (*limit).min(turn.now() + UNSPENT_TIMEOUT);
+        }
         if self.providers.is_over(turn) {
             self.providers.close();
         }

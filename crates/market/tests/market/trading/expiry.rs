@@ -87,3 +87,15 @@ fn an_ending_waits_until_a_provider_has_said_whether_a_buyer_has_come() {
         assert_eq!(floor.nodes[MAKER].trader.state(item.id), state);
     }
 }
+
+#[test]
+fn slow_providers_put_an_ending_off_no_longer_than_they_take() {
+    let slow = Habit::Slow(seconds(8.0));
+    for providers in [vec![slow], vec![slow, Habit::Silent]] {
+        let (mut floor, item) = Floor::with_ending_offer();
+        floor.run(seconds(590.0));
+        floor.nodes[MAKER].providers = providers;
+        floor.run(seconds(22.0));
+        assert_eq!(floor.nodes[MAKER].trader.state(item.id), State::Cancelling);
+    }
+}
