@@ -11,3 +11,5 @@ A paired phone showed "Received 500 KST", and nothing when a fork undid that. Th
 **Fix.** The unseen news tells of the last change of each item since the mark. A phone forgets that it has dismissed a notice once that has left the news. A cursor for each reader would not have helped `news --keep`, or a banner that was read and not dismissed.
 
 **Cost.** An owner who was away also hears of setbacks that have passed, such as "The payment is mined after all". `on_event` is as it was.
+
+At first the last change always won. A tester showed that a seller who had seen a sale then heard only that its offer had run out, and not that a fork had undone the sale. An undoing since the owner's mark now comes first, which `an_owner_who_has_seen_a_sale_hears_that_it_is_undone_though_the_offer_has_ended_since` tests.

@@ -385,6 +385,23 @@ fn a_reader_who_marks_nothing_hears_that_a_deposit_is_undone_and_is_back() {
 }
 
 #[test]
+fn an_owner_who_has_seen_a_sale_hears_that_it_is_undone_though_the_offer_has_ended_since() {
+    let (mut world, mut seller, mut buyer) = market();
+    let (id, offer) = seller.list(&mut world, 400, 50_000);
+    buyer.sync(&mut world);
+    buyer.place(&mut world, Action::Take(offer));
+    let ending = seller.copied(&world).cancellation(&world, id);
+    wait(&mut world, &mut seller, 1);
+    seller.save();
+    let seen = seller.wallet.cursor();
+    fork(&mut world, &mut seller, 1, Vec::new());
+    assert_eq!(glance(&mut seller, seen, 9), [(id, Undone)]);
+    world.mine_only(vec![ending]);
+    seller.sync(&mut world);
+    assert_eq!(glance(&mut seller, seen, 9), [(id, Undone)]);
+}
+
+#[test]
 fn a_reader_who_marks_nothing_hears_that_a_failed_payment_is_mined_after_all() {
     let (mut world, mut payer, _) = market();
     let rival = payer.copied(&world).place(&mut world, send(&stranger(1).0, 1_000));

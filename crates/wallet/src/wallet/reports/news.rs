@@ -65,12 +65,15 @@ impl Wallet {
     /// warnings, which the next mark would clear unread.
     pub fn unseen_news(&self, seen: Option<Cursor>, limit: usize, time: u64) -> News {
         self.report_news(seen, limit, time, |id, Passage { turn, left, .. }| {
+            let whole = self.story(id, turn);
             match left.and_then(|before| self.story(id, Turn { before, ..turn })) {
+                // The owner has seen it mined, and must hear that it no longer is, whatever came after.
+                _ if matches!(whole, Some(Story::Undone)) => whole,
                 // It must not read as a second deposit to one who never heard of its undoing.
                 Some(Story::Arrived) if turn.before == Phase::Mined => {
                     Some(Story::Settled(Phase::Mined))
                 }
-                story => story.or_else(|| self.story(id, turn)),
+                story => story.or(whole),
             }
         })
     }
