@@ -134,6 +134,7 @@ fn play_with_unproven_tips(seed: u64) -> Result<(), &'static str> {
     let mut tip = "v21";
     // The blocks are all as old as the run, and a few seeds sleep until that is too old to show.
     if bench.shows() == Err(Reason::ChainQuiet)
+        && bench.now.as_secs() > 13 * 60
         && bench.status.is_some_and(|status| status.block == bench.block(tip).id())
     {
         bench.mine("v", tip);
