@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 14 open, 18 fixed in part, 27 no fix possible, 17 not a bug, 1,270 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 14 open, 19 fixed in part, 27 no fix possible, 17 not a bug, 1,269 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -30,6 +30,7 @@ The index of every known bug: 14 open, 18 fixed in part, 27 no fix possible, 17 
 | mined-ancestors-send-search-back | fixed in part | [mined-ancestors-send-search-back.md](bugs/mined-ancestors-send-search-back.md) | `crates/wallet/tests/trading/ancestors.rs::a_liar_bars_no_order_with_the_mined_ancestors_of_a_swap_whose_coins_full_nodes_have`. `nor_with_those_of_a_swap_whose_coins_they_may_lack` is expected to fail |
 | older-blocks-wait-for-monitors | fixed in part | [older-blocks-wait-for-monitors.md](bugs/older-blocks-wait-for-monitors.md) | `crates/wallet/tests/trading/figures/older.rs::a_provider_that_never_indexes_the_older_blocks_holds_only_the_total` |
 | pinned-offer-cannot-be-cancelled | fixed in part | [pinned-offer-cannot-be-cancelled.md](bugs/pinned-offer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/reserves.rs::a_pinned_offer_tells_the_rate_that_cancels_it_and_pays_that_only_if_it_is_named` |
+| repeated-key-evicts-later-payments | fixed in part | [repeated-key-evicts-later-payments.md](bugs/repeated-key-evicts-later-payments.md) | `crates/wallet/tests/trading/copies.rs::a_key_that_the_words_repeat_at_a_higher_fee_evicts_no_later_payment_of_the_lost_copy`. `crates/messages/src/submission.rs::a_payment_on_another_output_of_a_lists_part_is_no_part_of_that_list` is expected to fail |
 | restored-locked-wallet-loses-cancellation | fixed in part | [restored-locked-wallet-loses-cancellation.md](bugs/restored-locked-wallet-loses-cancellation.md) | `crates/wallet/tests/trading/reserves.rs::a_restored_wallet_that_has_locked_ends_an_offer_whose_cancellation_a_fork_has_undone` |
 | split-hides-agreed-tip | fixed in part | [split-hides-agreed-tip.md](bugs/split-hides-agreed-tip.md) | `crates/protocol/tests/rules/unproven.rs::liars_that_name_the_honest_tip_until_a_split_do_not_hide_it` |
 | standbys-echo-lying-carrier | fixed in part | [standbys-echo-lying-carrier.md](bugs/standbys-echo-lying-carrier.md) | `crates/market/tests/market/standby.rs::liars_hide_nothing_behind_neighbours_that_have_only_the_same_carriers_or_none` |
@@ -403,7 +404,7 @@ The index of every known bug: 14 open, 18 fixed in part, 27 no fix possible, 17 
 | ended-order-returns-if-cancel-loses | fixed | [ended-order-returns-if-cancel-loses.md](bugs/ended-order-returns-if-cancel-loses.md) | `crates/market/tests/market/trading/limit_orders.rs::an_order_that_a_cancellation_ends_stays_ended_if_that_loses` |
 | ended-token-finishes-slow-request | fixed | [ended-token-finishes-slow-request.md](bugs/ended-token-finishes-slow-request.md) | `tests/market/revoking.rs::no_route_takes_a_body_that_comes_after_its_token_has_ended`, `tests/market/revoking.rs::work_that_waits_for_the_wallet_ends_with_its_token` |
 | ending-costs-more-than-previewed | fixed | [ending-costs-more-than-previewed.md](bugs/ending-costs-more-than-previewed.md) | `crates/wallet/tests/trading/endings.rs::an_offer_whose_ending_would_cost_more_than_agreed_is_refused` |
-| ending-is-sent-unchecked | fixed | [ending-is-sent-unchecked.md](bugs/ending-is-sent-unchecked.md) | `crates/market/tests/market/trading/expiry.rs::an_ending_waits_until_a_provider_has_said_whether_a_buyer_has_come` |
+| ending-is-sent-unchecked | fixed | [ending-is-sent-unchecked.md](bugs/ending-is-sent-unchecked.md) | `crates/market/tests/market/trading/expiry.rs::an_ending_waits_until_a_provider_has_said_whether_a_buyer_has_come` and `slow_providers_put_an_ending_off_no_longer_than_they_take` |
 | endings-hold-up-orders-after-start | fixed | [endings-hold-up-orders-after-start.md](bugs/endings-hold-up-orders-after-start.md) | `crates/market/tests/market/trading/handover.rs::a_start_hands_many_endings_over_in_few_calls_and_leaves_room_for_orders` |
 | equal-offers-fail-purchase | fixed | [equal-offers-fail-purchase.md](bugs/equal-offers-fail-purchase.md) | `crates/market/tests/market/shortlists.rs::a_buyer_tries_no_taken_offer_among_more_equal_ones_than_a_shortlist_holds` |
 | equal-payments-both-read-final | fixed | [equal-payments-both-read-final.md](bugs/equal-payments-both-read-final.md) | `crates/wallet/tests/trading/versions.rs::an_equal_payment_with_no_tag_is_another_item_that_has_paid_the_payee_whatever_its_fee`, `crates/wallet/tests/trading/versions.rs::a_bump_by_other_software_has_paid_the_payee_however_it_orders_its_outputs` |
@@ -975,7 +976,6 @@ The index of every known bug: 14 open, 18 fixed in part, 27 no fix possible, 17 
 | repeat-without-agreed-pays-twice | fixed | [repeat-without-agreed-pays-twice.md](bugs/repeat-without-agreed-pays-twice.md) | `crates/wallet/tests/trading/repeats.rs::a_bare_key_changes_no_orders_coins` |
 | repeated-cancel-ends-another-offer | fixed | [repeated-cancel-ends-another-offer.md](bugs/repeated-cancel-ends-another-offer.md) | `crates/wallet/tests/trading/repeats.rs::a_repeated_cancellation_does_not_end_the_offer_that_has_its_id_in_a_copy`, `crates/wallet/tests/trading/repeats.rs::both_keys_hold_when_an_order_with_one_input_is_bumped_or_cancelled` |
 | repeated-dial-passes-for-prompt | fixed | [repeated-dial-passes-for-prompt.md](bugs/repeated-dial-passes-for-prompt.md) | `crates/protocol/tests/rules/changing_splits.rs::a_late_dial_is_late_although_it_is_the_only_one` |
-| repeated-key-evicts-later-payments | fixed | [repeated-key-evicts-later-payments.md](bugs/repeated-key-evicts-later-payments.md) | `crates/wallet/tests/trading/copies.rs::a_key_that_the_words_repeat_at_a_higher_fee_evicts_no_later_payment_of_the_lost_copy` |
 | repeated-proofs-fill-memory | fixed | [repeated-proofs-fill-memory.md](bugs/repeated-proofs-fill-memory.md) | `crates/wallet/tests/trading/figures/oversized.rs::a_provider_that_repeats_proofs_or_pages_is_asked_once` |
 | replaced-deposit-frees-unpaid-address | fixed | [replaced-deposit-frees-unpaid-address.md](bugs/replaced-deposit-frees-unpaid-address.md) | `crates/wallet/tests/trading/addresses.rs::no_address_comes_again_however_it_is_paid`, since [no address is given twice](one-payer-per-address.md) any more |
 | replaced-lots-cost-more-than-previewed | fixed | [replaced-lots-cost-more-than-previewed.md](bugs/replaced-lots-cost-more-than-previewed.md) | `crates/market/tests/market/trading/limit_orders/cancelling.rs::a_cancellations_preview_names_the_fees_for_refused_lots_that_are_mined_after_all` |
@@ -1057,7 +1057,7 @@ The index of every known bug: 14 open, 18 fixed in part, 27 no fix possible, 17 
 | revoked-release-stays-in-history | fixed | [revoked-release-stays-in-history.md](bugs/revoked-release-stays-in-history.md) | `crates/wallet/tests/trading/revoked.rs::amounts_that_a_revoked_release_gave_go_with_it`, `crates/wallet/tests/trading/revoked.rs::a_transfer_that_was_signed_on_a_revoked_release_vouches_for_no_amount`, `crates/wallet/tests/trading/revoked.rs::so_do_such_tokens_that_were_all_passed_on` |
 | revoked-release-wins-a-dispute | fixed | [revoked-release-wins-a-dispute.md](bugs/revoked-release-wins-a-dispute.md) | `crates/protocol/tests/rules/disputes.rs::a_liar_undoes_no_shown_block_with_the_signatures_of_a_revoked_release` |
 | revoked-token-goes-on-trading | fixed | [revoked-token-goes-on-trading.md](bugs/revoked-token-goes-on-trading.md) | `tests/market/revoking.rs::orders_that_wait_for_a_maker_or_for_their_turn_end_with_their_token` |
-| risen-round-trip-keeps-small-window | fixed | [risen-round-trip-keeps-small-window.md](bugs/risen-round-trip-keeps-small-window.md) | `crates/protocol/tests/rules/long_answers.rs::a_fetch_speeds_up_after_the_round_trip_has_grown_long` and `a_fetch_recovers_from_a_round_trip_that_grows_while_it_runs` |
+| risen-round-trip-keeps-small-window | fixed | [risen-round-trip-keeps-small-window.md](bugs/risen-round-trip-keeps-small-window.md) | `crates/protocol/tests/rules/long_answers.rs::a_fetch_speeds_up_after_the_round_trip_has_grown_long` |
 | root-keys-erase-the-signed-roster | fixed | [root-keys-erase-the-signed-roster.md](bugs/root-keys-erase-the-signed-roster.md) | `tests/operator/keys.rs::nodes_with_the_earlier_file_still_follow_a_network_that_has_got_root_keys` |
 | root-keys-silence-the-monitors | fixed | [root-keys-silence-the-monitors.md](bugs/root-keys-silence-the-monitors.md) | `tests/operator/keys.rs::nodes_with_the_earlier_file_still_follow_a_network_that_has_got_root_keys` |
 | roster-change-asks-wrong-provider | fixed | [roster-change-asks-wrong-provider.md](bugs/roster-change-asks-wrong-provider.md) | `crates/provider/tests/together/roster.rs::a_call_reaches_the_provider_that_was_meant_while_a_node_changes_roster` |

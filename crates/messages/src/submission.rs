@@ -270,6 +270,24 @@ mod tests {
         }
     }
 
+    #[test]
+    #[should_panic(expected = "open bug repeated-key-evicts-later-payments")]
+    fn a_payment_on_another_output_of_a_lists_part_is_no_part_of_that_list() {
+        let first = spending(&[(0, TAG)]);
+        let [payment, second] = [0, 1].map(|vout| {
+            let mut child = spending(&[(9, TAG + 1 + vout)]);
+            child.input[0].previous_output = OutPoint::new(first.compute_txid(), vout);
+            child
+        });
+        let mut relayed = RelayedTags::default();
+        [&first, &second, &payment].into_iter().for_each(|tx| relayed.note(tx));
+        let replaces = Replaces { list: Some((first.compute_txid(), 1)), ..Replaces::default() };
+        let versions = relayed.versions_of(&[first], &replaces);
+        assert!(versions.contains(&second.compute_txid()));
+        let is_evicted = versions.contains(&payment.compute_txid());
+        assert!(!is_evicted, "open bug repeated-key-evicts-later-payments");
+    }
+
     /// A mempool that changes once, after so many questions.
     struct Changing(Cell<usize>, [Vec<Transaction>; 2]);
 
