@@ -105,7 +105,7 @@ pub(crate) enum HeaderEvent {
 #[derive(Default)]
 pub(crate) struct HeaderSync {
     presync: Presync,
-    /// When the last full batch came.
+    /// When a full batch last led beyond all known headers.
     batch_at: Duration,
     events: VecDeque<HeaderEvent>,
     alarm: Alarm,
@@ -260,6 +260,7 @@ impl HeaderSync {
         };
         let proven = provider.and_then(|it| self.presync.proven_height(it, cx.tree, cx.target));
         let is_kept = Some(start.height()) < proven || !is_probed && weighed.is_none();
+        let most_work = cx.tree.heaviest().work();
         let reached = match is_kept {
             true => self.accept_headers(cx, Some(id), start, headers),
             false => Some(self.check_headers(cx, Some(id), start, headers))
@@ -278,8 +279,10 @@ impl HeaderSync {
             || reached.height() < cx.applied.height() + HEADERS_BEHIND
                 && cx.tree.landmarks.is_rivalled_by(&reached);
         if is_kept && has_more && has_room {
+            if reached.work() > most_work {
+                self.batch_at = cx.out.now;
+            }
             cx.peers.update(id, |peer| peer.headers.reached = Some(reached));
-            self.batch_at = cx.out.now;
             return self.events.push_back(HeaderEvent::Coming);
         }
         if let Some(provider) = provider.filter(|_| has_more || !is_kept) {

@@ -62,7 +62,7 @@ pub struct Script {
     pub is_unrelayed: bool,
     /// It speaks only through [`Bench::tease`], and never gives the header of its tip.
     pub teases: bool,
-    /// It answers each request for headers with none, and names that block again.
+    /// It answers each request for headers with the last full batch of its own chain, or none, and names that block again.
     pub feigns_headers: bool,
     /// Its answers to nonces are lost.
     pub loses_answers: bool,
@@ -578,10 +578,12 @@ impl Bench {
                 vec![Message::Welcome(Box::new(welcome)), self.holds(&script)]
             }
             Message::GetHeaders { .. } if script.teases => vec![],
-            Message::GetHeaders { want, locator } if script.feigns_headers => vec![
-                Message::Headers { parent: *locator.first().unwrap_or(&want), headers: Vec::new() },
-                Message::Tip { tip: want, headers: Vec::new() },
-            ],
+            Message::GetHeaders { want, .. } if script.feigns_headers => {
+                let start = tip.height().checked_sub(limits::MAX_HEADERS as u32);
+                let start = start.and_then(|height| tip.ancestor(height)).unwrap_or(&tip);
+                let known = self.blocks.headers(tip.id(), &[start.id()]);
+                vec![known, Message::Tip { tip: want, headers: Vec::new() }]
+            }
             Message::GetHeaders { want, locator } => vec![self.blocks.headers(want, &locator)],
             Message::GetBundle { .. } | Message::GetSlices { .. } if script.withholds => vec![],
             Message::GetBundle { block, .. }

@@ -231,24 +231,25 @@ fn two_providers_are_asked_for_a_naps_headers_and_one_for_a_nights() {
 }
 
 #[test]
-fn liars_that_answer_at_once_with_no_headers_keep_no_provider_from_being_asked() {
-    for (liars, takes_ms) in [(2, 100), (2, 300), (13, 100), (13, 300)] {
+fn liars_that_answer_at_once_with_no_new_headers_keep_no_provider_from_being_asked() {
+    for (liars, takes_ms, known) in
+        [(2, 100, 2), (2, 300, 2), (13, 100, 2), (13, 300, 2), (2, 100, 2_100)]
+    {
         let mut bench = Bench::new(liars + 1);
-        bench.fork("b", "a1", 100);
-        let (answer_takes, dial_takes) = (Duration::from_millis(takes_ms), Duration::from_secs(1));
-        bench
-            .providers
-            .iter_mut()
-            .for_each(|it| (it.feigns_headers, it.answer_takes) = (true, answer_takes));
+        let (old, new) = (format!("b{known}"), format!("b{}", known + 100));
+        bench.fork("b", "a1", known + 99);
+        let answer_takes = Duration::from_millis(takes_ms);
+        bench.providers.fill(Script { tip: old.clone(), answer_takes, ..Script::default() });
         bench.providers[usize::from(liars)] =
-            Script { tip: "b100".into(), dial_takes, refuses: true, ..Script::default() };
+            Script { tip: new.clone(), refuses: true, ..Script::default() };
         bench.wait(1);
-        (0..liars).for_each(|liar| bench.announce(liar, "b100"));
+        bench.providers[..liars.into()].iter_mut().for_each(|it| it.feigns_headers = true);
+        (0..liars).for_each(|liar| bench.announce(liar, &new));
         bench.providers[usize::from(liars)].refuses = false;
         bench.wait(20);
         let standing = bench.standing(liars.into());
-        assert_eq!(standing, Standing::Current, "{liars} liars that take {takes_ms} ms");
-        assert_ne!(bench.shows(), Ok("a1"));
+        assert_eq!(standing, Standing::Current, "{liars} liars, {takes_ms} ms, {known} known");
+        assert_ne!(bench.shows(), Ok(&*old));
     }
 }
 
