@@ -91,3 +91,13 @@ Four rules were narrowed after the first run had broken them:
 
 Three runs made 46,000 calls. No balance was wrong, and no key was carried out twice. With these rules, seeds 2 and 3 pass on dca54b1d. Seed 1, on 32f0cfce, breaks two rules.
 One is a bug: a copy misstates the price and fee of another copy's swap. The other is the last rule above: four items stayed `reorged` for 10 to 23 s after a fork, while providers were down.
+
+## For wire 9
+
+[One patch](attempts/cases-for-wire-9.patch) adapts the cases to `eb8d7aac`, and [another](attempts/record-for-wire-9.patch) the record's checker, with 12 more rules. Since then `Replaces` and a monitor's report have each gained a field.
+
+Of 376 cases, 276 ran on that commit, and 271 passed. Three of the others show open bugs, one a stated limit, and one stopped because the host was busy. The other 100, and those for slow lines, were not run. No adapted rig was tried on a build that has its bug.
+
+Four cases now go by `found` in place of `total`, and so demand less: lapsing-provider-holds-coin-total, returning-provider-holds-coin-total, downloading-full-node-refuses-swaps, and the set-up of sweep-takes-uncertified-deposits.
+
+Three recorded loads made about 61,000 calls, with no wrong balance, `total`, `found`, `final` or `final_to`. They showed [one bug](bugs/news-announces-reorged-deposit.md). Six rules about waits failed while the host's load was 30 to 300, which we did not prove to be the cause.

@@ -221,6 +221,10 @@ Money and answers:
 - A reader of the news, or an `on_event` program, that was told a revoked release's amount hears of no correction.
 - `report_findings` names providers by the node's roster, which may differ from the search's for an instant. A conviction could then land on another provider.
 - A crash between making a new journal marker and voiding the old one may let a backup of hard links pass as the original.
+- By reading, `credit.py` can keep a false amount if it learns of a withdrawn release from one node, and then reads a standby that has yet to withdraw it.
+- By reading, a phone that showed a sale and is off until the offer has ended hears only `ran_out`, if the owner never marked that sale as seen. One honest provider with no estimate now turns `underpays` off.
+- `release verify` tells a trader to reach the providers when they answer but have the earlier network file. It counts the same providers as heard if they hold no older notice.
+- `cancel-all` names the offers whose cancellations a full chain has no room for, and a buyer can still take those after the next block if the seller's node is off.
 - Three change outputs shared a key within 4 s (W34, load 91003).
 - By reading, a locked wallet can back off one quote but not a ladder, and an owner's bump of a token's lot may promise new lots that the daily fees then block.
 - An order of 8 lots was refused for its unmined ancestors after six such orders, although confirmed outputs should have been free.
@@ -233,6 +237,7 @@ Waits:
 - The stall of 39 s and the flooded monitor have fixed causes that fit, but their first runs were not repeated.
 - On shared links with 20% loss, a full block is [a fifth slower than in 0.7.0](large-checks.md), and QUIC's window is not the cause.
 - A node with one callee, or with blocks on their way, never sounds its line after its round trip has grown. TCP's time-out of 1 s is tested only on a dialled socket.
+- The model's `two_sound_monitors_are_enough_and_one_is_not` no longer has the case in which two monitors fail after all three have signed a root. That took 14 s, and wants a bound.
 - `provider check` blames the router when the running provider speaks wire 8.
 
 Not tried by any tester: a book past its slots, a lying maker, false proofs, liars beside a release's pin, relays' bundles from before a proven run, and upgrades from 0.2.0 and 0.3.0 since the wire became 9.

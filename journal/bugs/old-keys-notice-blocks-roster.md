@@ -9,6 +9,6 @@ A host with an older network file holds the old key's notice of a release, and s
 **Cause.** A peer's notices were taken all together or not at all.
 
 **Fix.** The roster and the addresses are taken first, and the notice after them. A notice by another key no longer makes the node ignore the peer.
-Such a provider can hold no withdrawal by the new key, so `release verify` still counts it as silent until it has the new network file.
+Such a provider can hold no withdrawal by the new key, so `release verify` still counts it as silent until it has the new network file. The tester's script therefore still fails at its last step, where it wants the new package to pass.
 
 **Cost.** A peer can cause one check of a signature with each note, as it could with a made-up delegation.
