@@ -238,6 +238,7 @@ Waits:
 - On shared links with 20% loss, a full block is [a fifth slower than in 0.7.0](large-checks.md), and QUIC's window is not the cause.
 - A node with one callee, or with blocks on their way, never sounds its line after its round trip has grown. TCP's time-out of 1 s is tested only on a dialled socket.
 - The model's `two_sound_monitors_are_enough_and_one_is_not` no longer has the case in which two monitors fail after all three have signed a root. That took 14 s, and wants a bound.
+- A batch of known headers still restarts the providers' 5 s. A peer that sends forged notices of releases is no longer ignored, so each costs a check of a signature.
 - `provider check` blames the router when the running provider speaks wire 8.
 
 Not tried by any tester: a book past its slots, a lying maker, false proofs, liars beside a release's pin, relays' bundles from before a proven run, and upgrades from 0.2.0 and 0.3.0 since the wire became 9.

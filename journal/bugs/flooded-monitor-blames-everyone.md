@@ -11,3 +11,5 @@ In the test, the monitor's line carries no answer for 140 s. After 45 s it calle
 **Fix.** Debts are timed by the clock that stands while the node's own line is full, as the search's waits are.
 
 **Cost.** A liar is called unproved later by the time for which the monitor's line is full.
+
+The fix's clock can step back a little, and one subtraction did not allow for that. A tester's honest monitors panicked in 4 of 13 runs. It now saturates, which `a_round_in_which_the_clock_has_stepped_back_takes_no_time` in `crates/messages/src/relay/disputes.rs` tests.

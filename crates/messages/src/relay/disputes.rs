@@ -30,6 +30,7 @@ pub struct Findings {
 }
 
 /// Debts are timed by a clock that stands while the node's own line is full, or a flood would count against everyone.
+/// It can step back a little.
 fn hosts_time(situation: &Situation) -> Duration {
     situation.now.saturating_sub(situation.full_line_time)
 }
@@ -57,7 +58,9 @@ struct Bisection {
 impl Bisection {
     fn owe(&mut self, names: Vec<Name>, now: Duration) {
         if names != self.owed {
-            self.earlier += if self.owed.is_empty() { Duration::ZERO } else { now - self.since };
+            if !self.owed.is_empty() {
+                self.earlier += now.saturating_sub(self.since);
+            }
             (self.owed, self.since) = (names, now);
         }
     }
@@ -300,5 +303,25 @@ impl Disputes {
         }
         self.outcomes = outcomes;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::BlockHash;
+    use bitcoin::hashes::Hash;
+    use kestrel_chain::BlockId;
+
+    use super::*;
+
+    /// The line's full time is read at another instant than the time, so their difference can step back.
+    #[test]
+    fn a_round_in_which_the_clock_has_stepped_back_takes_no_time() {
+        let block = BlockId { height: 9, hash: BlockHash::all_zeros() };
+        let (rival, since) = (Root { first: 1, block, hash: [0; 32] }, Duration::from_secs(5));
+        let mut bisection =
+            Bisection { rival, owed: vec![Name::Peaks(rival)], since, earlier: Duration::ZERO };
+        bisection.owe(Vec::new(), since - Duration::from_millis(1));
+        assert_eq!((bisection.earlier, bisection.due()), (Duration::ZERO, None));
     }
 }
