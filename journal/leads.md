@@ -241,4 +241,10 @@ Waits:
 - A batch of known headers still restarts the providers' 5 s. A peer that sends forged notices of releases is no longer ignored, so each costs a check of a signature.
 - `provider check` blames the router when the running provider speaks wire 8.
 
+The [large run](climb.md#twenty-thousand-nodes):
+
+- A real run reads a provider's copies only at time zero, at a stop and at the end (`Member::count`). So `events.EVENT.copies` books the whole run's maximum under the last event, and the others have none. Liars count too, there and in `offered_mbit`.
+- With 1,680 nodes, an honest provider sent 22 copies of a block that was mined while all slept, to members as they woke. Its line was not told apart from the liar's in that run's 125 Mbit/s.
+- The timed sample had the eight slowest of 20,000 wakes (13 to 20 s, against 12 s outside it). The lab probably steers its dials to relays that are still asleep. Not traced.
+
 Not tried by any tester: a book past its slots, a lying maker, false proofs, liars beside a release's pin, relays' bundles from before a proven run, and upgrades from 0.2.0 and 0.3.0 since the wire became 9.
