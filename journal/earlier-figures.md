@@ -952,3 +952,15 @@ These are [single modelled runs](large-model-runs.md#the-wake-and-the-liars-at-2
 
 In `all-wake` a provider sent **464** copies of a block, against a limit of 20. In `storm-release`, one node in a hundred [catches up twice](bugs/disputes-rush-at-each-block.md), and [the rest](home-storm.md#what-stands-in-the-way-at-5000-nodes) take 25, 26 and 39 s.
 By calculation, the model needs **9, 16 and 50** minutes on 32 cores for `storm-reorg`, `home-burst` and `storm-release` at full size. The targets are 5, 9 and 20. That run of `storm-reorg` took 4.5 core-hours, and 37 minutes on a busy machine.
+
+## Last results that were not measured again
+
+| What | Target | Last result |
+|---|---|---|
+| `home-wake`: a night on a good day, modelled | 1.8, 3.6, 10 | **2.8, 4.0, 11** |
+| The same on wallets' traffic | 2.6, 5.4, 14.3 | **4.1, 6.1, 17.5** |
+| `home-weekend`: 3,600 blocks, modelled | 7, 19, 58 | **11.7**, 18, 53 |
+| `full-night`: 514 full blocks, modelled | 12, 30, 90 | **35, 34, 98** |
+| [Proving 30 mean blocks](../journal/earlier-figures.md#the-quick-provers) on six cores | 30 | 15–21, and once **31** on a busy host |
+| Replay, as a multiple of hashing | 1.5 | **4.2–4.4** |
+| A wallet with 100,000 swaps, after a restart | 0.5 | **0.9–1.2** |

@@ -239,6 +239,7 @@ Waits:
 - A node with one callee, or with blocks on their way, never sounds its line after its round trip has grown. TCP's time-out of 1 s is tested only on a dialled socket.
 - The model's `two_sound_monitors_are_enough_and_one_is_not` no longer has the case in which two monitors fail after all three have signed a root. That took 14 s, and wants a bound.
 - A batch of known headers still restarts the providers' 5 s. A peer that sends forged notices of releases is no longer ignored, so each costs a check of a signature.
+- On [a busy host](speed-on-a-busy-host.md), the slowest start was above 0.7.0's range in six runs of six, and the reorganisation in three of six. In the model, that comparison's `b.toml` gives no wait for its nap's purchases, before and after the changes.
 - `provider check` blames the router when the running provider speaks wire 8.
 
 The [large run](climb.md#twenty-thousand-nodes):

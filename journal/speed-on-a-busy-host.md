@@ -53,3 +53,8 @@ p50 / p99 in seconds, with the number of waits in brackets. Below 100, the p99 i
 | `ready` (40) | 2.11 / 3.50 | 2.10 / 2.27 | 2.11 / 2.30* | 2.10 / 2.37 | 2.11 / 2.33* | 2.11 / 2.29* |
 | The host's CPU seconds | 704 | 699 | 841 | 767 | 830 | 893 |
 | Seconds waited for the host's CPUs | 7.7 | 9.3 | 273 | 5.2 | 347 | 311 |
+
+## The same scenario in the model
+
+The model has no host to stall. With `b.toml`, 80 nodes and seeds 1 to 3, the reorganisation's p99 was 1.16, 1.16 and 1.38 s on `eb8d7aac`, and 1.30, 1.16 and 1.38 s on `79f83b26`. Seeds 2 and 3 gave the same waits throughout.
+So the protocol's logic has not made it slower. That says nothing of processor time, or of the start, which that scenario lacks.
