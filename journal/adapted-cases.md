@@ -96,7 +96,9 @@ One is a bug: a copy misstates the price and fee of another copy's swap. The oth
 
 [One patch](attempts/cases-for-wire-9.patch) adapts the cases to `eb8d7aac`, and [another](attempts/record-for-wire-9.patch) the record's checker, with 12 more rules. Since then `Replaces` and a monitor's report have each gained a field.
 
-Of 376 cases, 276 ran on that commit, and 271 passed. Three of the others show open bugs, one a stated limit, and one stopped because the host was busy. The other 100, and those for slow lines, were not run. No adapted rig was tried on a build that has its bug.
+Of 376 cases, 276 ran on that commit, and 271 passed. Three of the others show open bugs, one a stated limit, and one stopped because the host was busy. No adapted rig was tried on a build that has its bug.
+
+Of the other 100, 95 ran on `79f83b26`, and 92 passed. Three stopped in a set-up that waits for a total beside an absent provider with no monitors, and still need adapting: index-rebuild-sends-wallets-for-blocks, returning-provider-holds-coin-total and heartbeats-keep-wallets-redialling. Five cases and those for slow lines were not run.
 
 Four cases now go by `found` in place of `total`, and so demand less: lapsing-provider-holds-coin-total, returning-provider-holds-coin-total, downloading-full-node-refuses-swaps, and the set-up of sweep-takes-uncertified-deposits.
 

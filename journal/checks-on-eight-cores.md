@@ -13,4 +13,4 @@ The checks were written on 32 cores, and must now pass on 8 within 90 minutes.
 
 No assertion, limit or workload changed. A failure no longer keeps the later stages from running.
 
-The first build of the tests takes 6 minutes, or 45 core-minutes.
+With its dependencies already built, `test.sh` passed on `79f83b26` in 37 minutes, or 197 core-minutes. The first build of the tests takes 6 minutes more, and the first lints and the planted faults' first build some more. No run has begun from nothing.
