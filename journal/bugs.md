@@ -1,6 +1,6 @@
 # Bugs
 
-The index of every known bug: 14 open, 19 fixed in part, 27 no fix possible, 17 not a bug, 1,269 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
+The index of every known bug: 14 open, 20 fixed in part, 27 no fix possible, 17 not a bug, 1,268 fixed. Models found all of them. The test of an open bug is expected to fail. The manual states what remains of each that is fixed in part. [Leads](leads.md) has what is only suspected.
 
 | Id | State | File | Test |
 |---|---|---|---|
@@ -28,6 +28,7 @@ The index of every known bug: 14 open, 19 fixed in part, 27 no fix possible, 17 
 | first-lap-restore-repeats-invoice | fixed in part | [first-lap-restore-repeats-invoice.md](bugs/first-lap-restore-repeats-invoice.md) | `crates/wallet/tests/trading/addresses.rs::every_known_copy_refuses_until_it_is_told_where_to_resume` |
 | lone-fast-provider-ages-new-block | fixed in part | [lone-fast-provider-ages-new-block.md](bugs/lone-fast-provider-ages-new-block.md) | `crates/protocol/tests/rules/pauses.rs::a_fast_provider_that_is_left_alone_does_not_age_a_block_that_the_node_saw_arrive`, `crates/protocol/tests/rules/pauses.rs::nor_does_it_age_any_block_once_most_of_the_roster_have_shown_it_to_be_fast`, `crates/protocol/tests/rules/pauses.rs::two_fast_providers_that_are_left_alone_age_no_later_block` |
 | mined-ancestors-send-search-back | fixed in part | [mined-ancestors-send-search-back.md](bugs/mined-ancestors-send-search-back.md) | `crates/wallet/tests/trading/ancestors.rs::a_liar_bars_no_order_with_the_mined_ancestors_of_a_swap_whose_coins_full_nodes_have`. `nor_with_those_of_a_swap_whose_coins_they_may_lack` is expected to fail |
+| old-keys-notice-blocks-roster | fixed in part | [old-keys-notice-blocks-roster.md](bugs/old-keys-notice-blocks-roster.md) | `crates/provider/tests/together/roster.rs::a_notice_by_a_replaced_release_key_keeps_no_roster_from_a_node_with_the_new_key` |
 | older-blocks-wait-for-monitors | fixed in part | [older-blocks-wait-for-monitors.md](bugs/older-blocks-wait-for-monitors.md) | `crates/wallet/tests/trading/figures/older.rs::a_provider_that_never_indexes_the_older_blocks_holds_only_the_total` |
 | pinned-offer-cannot-be-cancelled | fixed in part | [pinned-offer-cannot-be-cancelled.md](bugs/pinned-offer-cannot-be-cancelled.md) | `crates/wallet/tests/trading/reserves.rs::a_pinned_offer_tells_the_rate_that_cancels_it_and_pays_that_only_if_it_is_named` |
 | repeated-key-evicts-later-payments | fixed in part | [repeated-key-evicts-later-payments.md](bugs/repeated-key-evicts-later-payments.md) | `crates/wallet/tests/trading/copies.rs::a_key_that_the_words_repeat_at_a_higher_fee_evicts_no_later_payment_of_the_lost_copy`. `crates/messages/src/submission.rs::a_payment_on_another_output_of_a_lists_part_is_no_part_of_that_list` is expected to fail |
@@ -732,7 +733,6 @@ The index of every known bug: 14 open, 19 fixed in part, 27 no fix possible, 17 
 | old-false-ledger-survives-upgrade | fixed | [old-false-ledger-survives-upgrade.md](bugs/old-false-ledger-survives-upgrade.md) | `tests/snapshot.rs::build_refuses_a_ledger_that_names_no_origin_unless_there_has_been_no_release` |
 | old-filled-quote-refuses-withdrawal | fixed | [old-filled-quote-refuses-withdrawal.md](bugs/old-filled-quote-refuses-withdrawal.md) | `crates/wallet/tests/trading/upgrading.rs::withdrawing_an_old_quote_that_was_filled_leaves_its_swap_alone` |
 | old-folder-counts-past-a-withdrawal | fixed | [old-folder-counts-past-a-withdrawal.md](bugs/old-folder-counts-past-a-withdrawal.md) | `crates/market/tests/market/trading/restarts.rs::a_folder_that_is_put_back_lists_no_quote_that_was_withdrawn_or_changed_since`, `tests/market/providers.rs::a_disk_image_that_is_put_back_lists_no_withdrawn_quote` |
-| old-keys-notice-blocks-roster | fixed | [old-keys-notice-blocks-roster.md](bugs/old-keys-notice-blocks-roster.md) | `crates/provider/tests/together/roster.rs::a_notice_by_a_replaced_release_key_keeps_no_roster_from_a_node_with_the_new_key` |
 | old-opening-outlives-cancellation | fixed | [old-opening-outlives-cancellation.md](bugs/old-opening-outlives-cancellation.md) | `crates/wallet/tests/trading/cancelling.rs::an_offer_that_was_bumped_and_cancelled_ends_whichever_opening_is_mined` |
 | old-passphrase-still-opens-data-folder | fixed | [old-passphrase-still-opens-data-folder.md](bugs/old-passphrase-still-opens-data-folder.md) | `tests/market/seeds.rs::a_restore_that_found_nothing_can_be_tried_again_and_its_keys_are_kept`, `crates/wallet/tests/trading/passphrases.rs::a_change_leaves_no_file_aside_with_the_old_passphrase_and_removes_no_other_seed` |
 | old-quote-refuses-a-second-withdrawal | fixed | [old-quote-refuses-a-second-withdrawal.md](bugs/old-quote-refuses-a-second-withdrawal.md) | `crates/wallet/tests/trading/upgrading.rs::an_old_quote_can_be_withdrawn_whether_or_not_it_had_ended` |

@@ -1,6 +1,6 @@
 # old-keys-notice-blocks-roster: a notice by a replaced release key kept every roster from nodes with the new key
 
-- **State:** fixed
+- **State:** fixed in part
 - **Test:** `crates/provider/tests/together/roster.rs::a_notice_by_a_replaced_release_key_keeps_no_roster_from_a_node_with_the_new_key`
 - **Found by:** a model that read the code, and one that showed it on real processes
 
